@@ -24,8 +24,8 @@ schedules: build-faultinject
 	$(FAULT_PROGRAMS)/fabric-lab schedules --output-directory out/schedules \
 		--seed $(or $(SEED),1) --count $(or $(COUNT),20) --parallel $(or $(PARALLEL),4) $(RUN_FLAGS)
 
-# Variables: RELEASE (a8ef4fa; or 766c48d), COUNT (1), SEED (1, the first), RUN_FLAGS.
+# Variables: RELEASE (3a5bb6d), COUNT (1), SEED (1, the first), RUN_FLAGS.
 upgrade-check: build
-	scripts/build-release out/release-bin $(or $(RELEASE),a8ef4fa)
+	scripts/build-release out/release-bin $(or $(RELEASE),3a5bb6d)
 	bin/fabric-lab upgrade --release-directory out/release-bin --output-directory out/upgrade --keep-logs \
 		--seed $(or $(SEED),1) --count $(or $(COUNT),1) $(RUN_FLAGS)

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"norvale.example/fabric/internal/controller"
 	"norvale.example/fabric/internal/controller/controllertest"
 	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/testutil/fixtures"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -65,7 +67,14 @@ func startFixtureReplica(t *testing.T, fixtureName string) (*client.Client, []cl
 	}).Client
 
 	assertResourcesMatchFixture(t, fixtureName, api)
+	testutil.WaitUntil(t, "the state has at least level 3", func() bool {
+		status, err := api.GetStatus(t.Context())
+		return err == nil && status.FeatureLevel >= 3
+	})
 	history, err := api.ListHistory(t.Context(), client.HistoryOptions{})
+	history = slices.DeleteFunc(history, func(entry client.HistoryEntry) bool {
+		return entry.Actor == "system" && entry.Operations[0].Type == client.OperationFeatureLevelSet
+	})
 	assertListMatchesFixture(t, fixtureName, "/v1/history", history, err)
 	return api, history
 }
@@ -115,5 +124,32 @@ func checkReleasedBackup(t *testing.T, formatVersion int) {
 	assertResourcesMatchFixture(t, fixtures.FormatName(formatVersion), cluster.Client)
 	status, err := cluster.Client.GetStatus(t.Context())
 	require.NoError(t, err)
-	assert.Equal(t, formatVersion, status.FeatureLevel)
+	assert.Equal(t, max(formatVersion, 3), status.FeatureLevel)
+}
+
+func TestRefusalOfARaiseIsStoredWithItsKey(t *testing.T) {
+	api, _ := startFixtureReplica(t, fixtures.FormatName(3))
+	raise := func(key string) error {
+		operations := []client.Operation{{Type: client.OperationFeatureLevelSet, FeatureLevel: 4}}
+		_, err := api.CommitWithOptions(t.Context(), operations, client.CommitOptions{IdempotencyKey: key})
+		return err
+	}
+	address := testutil.ReserveLoopback(t).GetAddress(0).String()
+	_, err := api.AddReplica(t.Context(), client.Replica{
+		Name: "stopped", APIAddress: address + ":7443", PeerAddress: address + ":7444", SwitchAddress: address + ":7445",
+	})
+	require.NoError(t, err)
+	require.ErrorContains(t, raise("refused"), "did not report its feature level")
+	check := []client.Operation{{Type: client.OperationTenantCheck, Tenant: "acme"}}
+	_, err = api.CommitWithOptions(t.Context(), check, client.CommitOptions{IdempotencyKey: "refused"})
+	require.True(t, client.HasStatus(err, http.StatusUnprocessableEntity), "the key is used: %v", err)
+}
+
+func TestReplicaDirectoryOfEachReleaseIsRaisedToLevel4(t *testing.T) {
+	fixtures.RunForEachVersion(t, func(t *testing.T, formatVersion int) {
+		api, _ := startFixtureReplica(t, fixtures.FormatName(formatVersion))
+		_, err := api.Commit(t.Context(), client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: 4})
+		require.NoError(t, err)
+		assertResourcesMatchFixture(t, fixtures.FormatName(formatVersion), api)
+	})
 }

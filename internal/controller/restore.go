@@ -31,6 +31,11 @@ func Restore(ctx context.Context, directory string, settings Settings, path stri
 	}
 	archive.State.AdvanceForRestoreAfter(now, now.Sub(archive.CreatedAt), archive.HighestEpoch)
 	restore, _ := archive.State.GetLastRestore()
+	if archive.State.IsReplayOnly() {
+		if _, err := archive.State.Apply(new(intent.NewRaiseCommand(now))); err != nil {
+			return restore, fmt.Errorf("raise the backup to feature level %d: %w", intent.MinFeatureLevel, err)
+		}
+	}
 	return restore, createCluster(directory, settings, newCluster{
 		ClusterCredentials: ClusterCredentials{Authority: archive.Authority, Token: client.NewTokenSecret()},
 		tokenName:          fmt.Sprint("restore-", restore.Version),

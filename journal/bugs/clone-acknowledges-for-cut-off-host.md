@@ -2,7 +2,7 @@
 
 A copy of a host's directories acknowledged for the original, which was cut off.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** A copy of an earlier release's credentials can acknowledge for a cut-off original if it has already run under that release, or its file times do not show that it is a copy.
 - **Found by:** an independent check of the documented exceptions
 - **Symptom:** A revocation read as enforced while the original delivered revoked packets.

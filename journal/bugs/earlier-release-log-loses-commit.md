@@ -2,7 +2,7 @@
 
 Damage to the end of a log that an earlier release wrote last, or that 766c48d opens, looks like a torn write.
 
-- **Status:** open
+- **Status:** limit
 - **Remains:** A saved change is lost if its record at the end of a replica's log is damaged before this release has first written that log, or after a rollback, and that replica forms a majority with replicas that lack the change while no other replica or switch that has it is reachable.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** The replica votes without a record that it has acknowledged.

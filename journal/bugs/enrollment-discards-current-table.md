@@ -2,7 +2,7 @@
 
 A host that never had a spare discards its current table after it enrolls again.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** Until it has synchronized at feature level 3, a host that enrolls a third time (a second, if a restore or release 766c48d preceded) while the replicas cannot confirm its applied version discards its table, and forwards nothing until it reaches a replica.
 - **Found by:** an independent check of the fix of returned-machine-is-not-awaited, which caused it. Release a8ef4fa keeps the table.
 - **Symptom:** The switch stopped, the controller restarted, and the host enrolled for the third time. The switch started while the controller was
@@ -18,5 +18,5 @@ A host that never had a spare discards its current table after it enrolls again.
   reads as enforced. Rejected by reasoning: comparing enrollment versions on the host misses a machine that ran without enrolling again, and an enrollment that a restore lost.
 - **Cost:** Such an admission needs a quorum and two commits, and takes a version. One record per host.
 - **Test:** `TestEnrollmentKeepsTheLatestTableAfterAReplicaRestart`, whose three cases discarded the table without the fix.
-  `TestKnownBugThirdEnrollmentDiscardsTableBelowLevel3`, an expected failure, shows what remains.
+  `TestKnownBugThirdEnrollmentDiscardsTableOfLevel2`, an expected failure, shows what remains.
   By an independent check's reading, the case "third enrollment" is as strict as the expected failure that it replaces.

@@ -2,8 +2,8 @@
 
 After the raise, a retry with a rotated token did not find an idempotency key of feature level 1.
 
-- **Status:** partly fixed
-- **Remains:** A write first sent at feature level 1 commits twice if it is retried with another token below level 3, or if its token was deleted before the raise to level 3.
+- **Status:** limit
+- **Remains:** A write first sent at feature level 1 commits twice if it is retried after its token was deleted below level 3. Let writes finish before an upgrade.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** the retry got a second version, and restored a revoked rule.
 - **Cause:** level 1 stores only a hash of the token's id and the key, and the lookup used only the caller's token id.

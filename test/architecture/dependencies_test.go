@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -96,6 +97,22 @@ func TestDeterministicPackagesReadNoClock(t *testing.T) {
 			source, err := os.ReadFile(filepath.Join(moduleRoot, directory, fileName))
 			require.NoError(t, err)
 			assert.Empty(t, string(clockCall.Find(source)), "%s/%s", directory, fileName)
+		}
+	}
+}
+
+// Feature levels 1 and 2 are only replayed, so no other package may behave differently at them.
+func TestOnlyTheStateMachineKnowsTheReplayOnlyLevels(t *testing.T) {
+	for _, importPath := range listField(t, "Deps", "./cmd/...") {
+		if !strings.HasPrefix(importPath, "internal/") || strings.HasPrefix("./"+importPath, intentPath) {
+			continue
+		}
+		paths, err := filepath.Glob(filepath.Join(testutil.GetModuleRoot(t), importPath, "*.go"))
+		require.NoError(t, err)
+		for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			assert.Empty(t, string(regexp.MustCompile(`intent\.Level[123]\b`).Find(source)), path)
 		}
 	}
 }

@@ -74,37 +74,24 @@ func buildRelease(t *testing.T, commit string) (programDirectory string) {
 	return programDirectory
 }
 
-func requireLosslessUpgrade(t *testing.T, releaseDirectory, refusedOperationType string) {
-	summary := runLab(t, "upgrade", "--release-directory", releaseDirectory)
+func TestUpgradeFromThePreviousReleaseKeepsEveryConnection(t *testing.T) {
+	t.Parallel()
+	summary := runLab(t, "upgrade", "--release-directory", buildRelease(t, "3a5bb6d"))
 	requireNoViolation(t, summary, "connections", "tcp_segments")
-	require.Positive(t, summary.Actions["refusal of "+refusedOperationType])
+	require.Positive(t, summary.Actions["refusal of feature_level_set"])
 	require.Equal(t, 1, summary.Actions["feature-level set"])
 }
 
-func TestUpgradeFromFeatureLevel2KeepsEveryConnection(t *testing.T) {
-	t.Parallel()
-	requireLosslessUpgrade(t, buildRelease(t, "a8ef4fa"), "feature_level_set")
-}
-
-func TestPreviousRelease(t *testing.T) {
+func TestSchedulesFindTheRevokedPacketsOfTheFirstRelease(t *testing.T) {
 	t.Parallel()
 	releaseDirectory := buildRelease(t, "766c48d")
-
-	t.Run("upgrade keeps every connection", func(t *testing.T) {
-		t.Parallel()
-		requireLosslessUpgrade(t, releaseDirectory, "port_update")
-	})
-
-	t.Run("schedules find its revoked packets", func(t *testing.T) {
-		t.Parallel()
-		// About a third of all seeds find one. Which ones do depends on timing, so the test does not name a seed.
-		const firstSeed, seedCount = 9, 40
-		for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
-			summary := runLab(t, "schedules", "--program-directory", releaseDirectory, "--seed", strconv.Itoa(seed))
-			if violation := summary.Schedules[0].Violation; violation != nil && violation.Check == "revoked_packets" {
-				return
-			}
+	// About a third of all seeds find one. Which ones do depends on timing, so the test does not name a seed.
+	const firstSeed, seedCount = 9, 40
+	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
+		summary := runLab(t, "schedules", "--program-directory", releaseDirectory, "--seed", strconv.Itoa(seed))
+		if violation := summary.Schedules[0].Violation; violation != nil && violation.Check == "revoked_packets" {
+			return
 		}
-		t.Fatalf("%d schedules found no revoked packet", seedCount)
-	})
+	}
+	t.Fatalf("%d schedules found no revoked packet", seedCount)
 }

@@ -125,11 +125,9 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	return enrollment, nil
 }
 
-// checkVersionMarkSupport refuses a client that would ignore min_table_version. At Level3 its switch would be rejected anyway.
+// checkVersionMarkSupport refuses a client that would ignore min_table_version. Its switch would be rejected anyway.
 func (s *server) checkVersionMarkSupport(r *request, reenrolledHost *intent.Host) error {
-	var isRequired bool
-	s.Replica.ReadLocal(func(state *intent.State) { isRequired = reenrolledHost != nil && state.HasLevel(intent.Level3) })
-	if !isRequired || r.Header.Get(client.VersionMarksHeader) == "true" {
+	if reenrolledHost == nil || r.Header.Get(client.VersionMarksHeader) == "true" {
 		return nil
 	}
 	return newProblem(intent.CodeStateConflict, "another machine may have run as host %q, and a client without the header %s: true "+

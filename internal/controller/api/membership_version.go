@@ -17,16 +17,14 @@ func (s *server) formatMembershipVersion(members consensus.Membership) string {
 
 // getReplacedIndex returns the index of this cluster's membership that r expects, or 0. Advancing that membership
 // invalidates a delayed removal. A retry of r expects the former index, and so does not advance it again.
-func (s *server) getReplacedIndex(r *request) (index uint64) {
+func (s *server) getReplacedIndex(r *request) uint64 {
 	clusterID, _, _ := strings.Cut(s.formatMembershipVersion(consensus.Membership{}), "-")
 	digits, isSameCluster := strings.CutPrefix(r.Header.Get(client.ExpectedMembershipVersionHeader), clusterID+"-")
 	expectedIndex, err := strconv.ParseUint(digits, 10, 64)
-	s.Replica.ReadLocal(func(state *intent.State) {
-		if isSameCluster && err == nil && state.HasLevel(intent.Level3) {
-			index = expectedIndex
-		}
-	})
-	return index
+	if !isSameCluster || err != nil {
+		return 0
+	}
+	return expectedIndex
 }
 
 // checkMembershipVersion keeps a delayed request for the replica with name from undoing a later change. A request
@@ -34,15 +32,13 @@ func (s *server) getReplacedIndex(r *request) (index uint64) {
 func (s *server) checkMembershipVersion(r *request, name string, hasOtherPrecondition bool) error {
 	members := s.Replica.Consensus().GetMembership()
 	expected, actual := r.Header.Get(client.ExpectedMembershipVersionHeader), s.formatMembershipVersion(members)
-	var hasLevel3 bool // Below it, the record of retired names can be incomplete.
-	s.Replica.ReadLocal(func(state *intent.State) { hasLevel3 = state.HasLevel(intent.Level3) })
 	_, isMember := members.FindByName(name)
 	clusterID, _, _ := strings.Cut(actual, "-")
-	isNewName := hasLevel3 && !isMember && !members.MayHaveRetiredName(name) && strings.HasPrefix(expected, clusterID+"-")
+	isNewName := !isMember && !members.MayHaveRetiredName(name) && strings.HasPrefix(expected, clusterID+"-")
 	switch {
 	case expected != "" && expected != actual && !isNewName:
 		return newProblem(intent.CodePreconditionFailed, "membership_version is %q, expected %.50q: the replicas have changed", actual, expected)
-	case expected == "" && !hasOtherPrecondition && hasLevel3 && members.MayHaveRetiredName(name):
+	case expected == "" && !hasOtherPrecondition && members.MayHaveRetiredName(name):
 		return newProblem(intent.CodePreconditionFailed, "an earlier replica may have had the name %q, so the request needs the header %s "+
 			"with the membership_version of the status: upgrade the client", name, client.ExpectedMembershipVersionHeader)
 	default:

@@ -9,21 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/controller/intent"
 )
 
 func TestTokenExpiryMustBeAValidTimeInUTC(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.restartWithThrottle()
 	for name, text := range map[string]string{"late": "9999-12-31T23:59:59-05:00", "early": "0000-01-01T00:00:00+05:00"} {
 		token := &client.Token{Name: name, Role: client.RoleJoin, SecretHash: client.HashTokenSecret(name)}
 		require.NoError(t, token.ExpiresAt.UnmarshalText([]byte(text)))
 		operations := []client.Operation{{Type: client.OperationTokenCreate, Token: token}}
-		// An earlier release has accepted the token.
-		_, err := f.replica.Commit(t.Context(), intent.Command{Actor: intent.SystemActor, Operations: operations})
-		require.NoError(t, err)
-		assert.Equal(t, http.StatusOK, f.send(f.Token, http.MethodGet, "/v1/tokens", "").status)
 
 		actual := f.send(f.Token, http.MethodPost, "/v1/transactions", encodeJSON(t, client.Transaction{Operations: operations}))
 		assert.Equal(t, "token.expires_at", actual.problem.Field)

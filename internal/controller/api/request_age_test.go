@@ -34,10 +34,11 @@ func TestRefusalOfOutdatedKeySequenceHasTheCurrentOneInItsBody(t *testing.T) {
 
 func TestProposalOfALaggingReplicaIsRefusedAsAReplicaFailure(t *testing.T) {
 	state := intent.NewState()
-	command := intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{{Type: client.OperationTenantDelete, Tenant: "a"}}}
+	command := intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{{Type: client.OperationFeatureLevelSet, FeatureLevel: 4}}}
 	for index := range 102_000 {
 		command.IdempotencyKey = strconv.Itoa(index)
-		_, _ = state.Apply(&command) // A rejection is stored with its key too.
+		_, err := state.Apply(&command)
+		require.NoError(t, err)
 	}
 	command.IdempotencyKey, command.NextKeySequence = "lagging", 1
 	_, err := state.Apply(&command)

@@ -63,39 +63,27 @@ func (s *server) supersedeFormerReplicas(r *request) (result client.FenceResult,
 }
 
 // checkRestoreRelease refuses a release that would disconnect a port without the operator's consent. That depends on the
-// switches' tables, so it is decided before the proposal. It rewrites the operation for the committed feature level.
+// switches' tables, so it is decided before the proposal.
 func (s *server) checkRestoreRelease(r *request, command *intent.Command) error {
 	for index := range command.Operations {
 		operation := &command.Operations[index]
 		if !operation.IsRestoreRelease() || r.actor.Role != client.RoleAdministrator {
 			continue
 		}
-		isHeld, mayDisconnect := false, operation.DisconnectPorts
+		isHeld := false
 		err := s.Replica.Read(r.Context(), func(state *intent.State) error {
 			isHeld = state.IsRestoreHeld()
-			if !state.HasLevel(intent.Level2) {
-				operation.Type, operation.DisconnectPorts = client.OperationRestoreConfirm, false
-			}
+
 			return nil
 		})
 		if err == nil && isHeld {
-			err = s.checkDisconnectedPorts(r, index, mayDisconnect)
+			err = s.checkDisconnectedPorts(r, index, operation.DisconnectPorts)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// attachReleaseRefusal reports whether err is the refusal of checkDisconnectedPorts, and the commit of command will now store it with
-// its key. A duplicate of the request could otherwise release the restore later.
-func (s *server) attachReleaseRefusal(command *intent.Command, err error) bool {
-	var hasLevel3 bool
-	s.Replica.ReadLocal(func(state *intent.State) { hasLevel3 = state.HasLevel(intent.Level3) })
-	problem := convertError(err)
-	return hasLevel3 && command.IdempotencyKey != "" && problem.Field == disconnectPortsField &&
-		command.SetRefusal(newLoggedRefusal(problem)) == nil
 }
 
 // checkDisconnectedPorts reads the tables even if mayDisconnect, because they can reveal unregistered machines.

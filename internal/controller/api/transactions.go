@@ -26,7 +26,7 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 		IdempotencyKey: r.Header.Get(idempotencyKeyHeader),
 		Operations:     transaction.Operations,
 	}
-	if err := s.checkCommand(r, &command); err != nil && (dryRun || !s.attachReleaseRefusal(&command, err)) {
+	if err := s.checkCommand(r, &command); err != nil && (dryRun || !attachRefusal(&command, err)) {
 		return result, err
 	}
 	if command.IdempotencyKey != "" && !dryRun {
@@ -60,7 +60,7 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 	return result, err
 }
 
-// addFingerprint sets the Fingerprint of command from Level3, and returns the version that the request has committed, or 0.
+// addFingerprint sets the Fingerprint of command, and returns the version that the request has committed, or 0.
 func (s *server) addFingerprint(r *request, command *intent.Command) (firstVersion uint64, err error) {
 	values := r.Header.Values(client.FingerprintHeader)
 	if len(values) == 0 {
@@ -72,15 +72,12 @@ func (s *server) addFingerprint(r *request, command *intent.Command) (firstVersi
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
 	defer cancel()
-	// With a stale level, a retry would lack the fingerprint of its first attempt.
+	command.Fingerprint = values[0]
 	err = s.Replica.Read(ctx, func(state *intent.State) error {
 		if err := state.CheckToken(r.actor, command.Time); err != nil {
 			return err
 		}
-		if state.HasLevel(intent.Level3) {
-			command.Fingerprint = values[0]
-			firstVersion = state.FindVersionByFingerprint(command)
-		}
+		firstVersion = state.FindVersionByFingerprint(command)
 		return nil
 	})
 	return firstVersion, err
@@ -108,9 +105,7 @@ func (s *server) checkCommand(r *request, command *intent.Command) error {
 	if r.isFromTenant() {
 		return nil
 	}
-	if err := s.checkTokenExpiries(r, command); err != nil {
-		return err
-	}
+
 	for index := range command.Operations {
 		if operation := &command.Operations[index]; operation.Type == client.OperationFeatureLevelSet {
 			if err := s.Replica.CheckFeatureLevel(r.Context(), operation.FeatureLevel); err != nil {
@@ -119,6 +114,14 @@ func (s *server) checkCommand(r *request, command *intent.Command) error {
 		}
 	}
 	return s.checkRestoreRelease(r, command)
+}
+
+// attachRefusal reports whether err refuses a raise or a release for a reason that can end, and the commit of command will now
+// store it with its key. A duplicate of the request could otherwise commit later.
+func attachRefusal(command *intent.Command, err error) bool {
+	problem := convertError(err)
+	return command.IdempotencyKey != "" && (problem.Field == disconnectPortsField || problem.Field == "feature_level") &&
+		command.SetRefusal(newLoggedRefusal(problem)) == nil
 }
 
 func getTransactionCost(operations []client.Operation) int {

@@ -170,6 +170,7 @@ func (e *engine) flushCommands(responses ...*raftpb.Message) {
 	}
 	for index := range a.commands {
 		a.transactionCount += a.commands[index].TransactionCount
+		a.needsSnapshot = a.needsSnapshot || a.commands[index].NeedsSnapshot
 	}
 	e.node.stateIndex = max(e.node.stateIndex, a.position.Index)
 	e.update(func() {

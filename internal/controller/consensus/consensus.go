@@ -77,6 +77,8 @@ type Entry struct {
 	Result any
 	// TransactionCount is set by the state machine. It measures the work of replaying the entry.
 	TransactionCount int
+	// NeedsSnapshot is set by the state machine, to start a snapshot that includes the entry.
+	NeedsSnapshot bool
 }
 
 // A StateMachine is the deterministic state that a cluster replicates.

@@ -21,7 +21,10 @@ const (
 )
 
 // A replaySize is the amount of log since the last snapshot.
-type replaySize struct{ entryCount, transactionCount, byteCount int }
+type replaySize struct {
+	entryCount, transactionCount, byteCount int
+	needsSnapshot                           bool
+}
 
 // captureSnapshot returns the encoder of the applied state. The caller holds node.applyMutex.
 func (e *engine) captureSnapshot() func(io.Writer) error {
@@ -41,7 +44,7 @@ func (e *engine) isReplaying() bool {
 
 func (e *engine) saveSnapshotIfDue() {
 	a := &e.applier
-	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount ||
+	isDue := a.needsSnapshot || a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount ||
 		a.transactionCount >= busySnapshotTransactionCount ||
 		(a.transactionCount >= snapshotTransactionCount && !time.Now().Before(e.snapshotPauseEnd))
 	isRetry := e.node.snapshotErr.Load() != nil && !time.Now().Before(e.snapshotPauseEnd)

@@ -18,7 +18,7 @@ func (t *transaction) assignMAC(field string, port *Port, text string) *Error {
 	if err != nil || mac == port.MAC {
 		return err
 	}
-	if err := t.ignoreAtLevel1(validatePortMAC(field, mac)); err != nil {
+	if err := t.filterInputError(validatePortMAC(field, mac)); err != nil {
 		return err
 	}
 	port.MAC = mac

@@ -3,11 +3,10 @@ package intent
 import (
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
-	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // A replica applies a batch without interruption, and charges it only afterwards. So the cost that the size of a batch does not
-// show is estimated from the records, and bounded. From Level3, the estimates for a tenant's token determine results of Apply.
+// show is estimated from the records, and bounded. Apply uses the estimates only for the entries of feature level 3.
 
 // An impliedCost is an upper bound on the cost of transactions beyond that of their own operations.
 type impliedCost struct {
@@ -69,7 +68,7 @@ func (b *BatchBudget) AdmitTransaction(operations []apitypes.Operation) *Error {
 	isExcessive := cost != (impliedCost{}) && totalCost != cost && totalCost.exceeds(maxBatchCost) && payerCost.exceeds(maxLightCost)
 	if isExcessive || b.refusedPayers[payer] || hasTransaction && needsPreparation(operations, cost) {
 		collection.SetMapValue(&b.refusedPayers, payer, true)
-		return syntax.NewError(CodeRateLimited, "", "the batch has reached its limit of work: send this transaction in a later batch")
+		return newBatchLimitError()
 	}
 	b.totalCost = totalCost
 	collection.SetMapValue(&b.costsByPayer, payer, payerCost)
@@ -85,14 +84,14 @@ func needsPreparation(operations []apitypes.Operation, cost impliedCost) bool {
 	return cost.recordCount+itemCount/listItemsPerWrite > maxBatchCost.recordCount
 }
 
-// listBudgetRefusals returns the refusal of each transaction of batch, or nil. The proposing replica has applied the same budget,
-// but to an earlier state, which a tenant can enlarge meanwhile through another replica.
-func (s *State) listBudgetRefusals(actor Actor, batch *Batch) []*Error {
-	refusals := make([]*Error, len(batch.Transactions))
-	if s.HasLevel(Level3) && actor.IsTenant() {
+// listLevel3Refusals returns the refusal of each transaction of a batch, or nil. The proposing replica has applied the same budget,
+// but to an earlier state, which a tenant can enlarge meanwhile through another replica. Later entries have Batch.MaxCost instead.
+func (s *State) listLevel3Refusals(actor Actor, entry *Command) []*Error {
+	refusals := make([]*Error, len(entry.Batch.Transactions))
+	if s.HasLevel(Level3) && entry.loggedFormatVersion < Level4 && actor.IsTenant() {
 		budget := s.NewBatchBudget(actor)
 		for index := range refusals {
-			refusals[index] = budget.AdmitTransaction(batch.Transactions[index].Operations)
+			refusals[index] = budget.AdmitTransaction(entry.Batch.Transactions[index].Operations)
 		}
 	}
 	return refusals

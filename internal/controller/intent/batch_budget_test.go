@@ -22,7 +22,7 @@ func (f *fixture) addRulesWithRemoteNetwork(remoteName string) {
 
 // The proposing replica may have estimated the batch before the rules were committed.
 func TestApplyBoundsTheBatchOfATenant(t *testing.T) {
-	for level, expectedCode := range map[int]ErrorCode{Level2: CodeNotFound, Level3: CodeRateLimited} {
+	for level, expectedCode := range map[int]ErrorCode{Level2: CodeNotFound, Level3: CodeRateLimited, Level4: CodeRateLimited} {
 		f := newFixtureAtLevel(t, level).createTenantActor("acme")
 		f.addRulesWithRemoteNetwork("db")
 		sessionID := f.ApplyEntry(&Command{Actor: f.actor, SessionNonce: "nonce"}, f.Apply).(string)
@@ -30,7 +30,7 @@ func TestApplyBoundsTheBatchOfATenant(t *testing.T) {
 			Operations: f.newCommand("", `type: network_delete, tenant: acme, name: db`, denyAll, `type: rule_delete, tenant: acme, name: absent`).Operations,
 		}
 		batch := &Batch{SessionID: sessionID, Sequence: 1, Transactions: slices.Repeat([]BatchTransaction{transaction}, 20)}
-		outcomes := f.ApplyEntry(&Command{Actor: f.actor, Batch: batch}, f.Apply).([]Outcome)
+		outcomes := f.commitBatch(Command{Batch: batch})
 		require.Equal(t, CodeNotFound, outcomes[0].Rejection.Code)
 		require.Equal(t, expectedCode, outcomes[19].Rejection.Code)
 	}
@@ -144,4 +144,52 @@ func TestBudgetCountsTheSpanOfEachFurtherNetwork(t *testing.T) {
 		f.commit(fmt.Sprint("type: peering_delete, tenant: acme, a: acme/web, b: acme/spoke", index))
 	}
 	assert.Equal(t, 1000, f.countAdmitted(nil, inEachNetwork...), "networks without hosts")
+}
+
+func TestApplyCountsWhatTheTransactionsOfABatchHaveDone(t *testing.T) {
+	var groups, requests, deletions []string
+	for index := range 1000 {
+		groups = append(groups, fmt.Sprint("a-long-group-", index))
+		requests = append(requests, fmt.Sprint(`type: peering_request, tenant: acme, a: acme/db, b: absent/`, index))
+		deletions = append(deletions, fmt.Sprint("type: network_delete, tenant: acme, name: spoke", index))
+	}
+	const update, failure = `type: port_update, tenant: acme, name: p1, disabled: true`, `type: rule_delete, tenant: acme, name: absent`
+	spokeCycle := slices.Concat(listSpokeCreations(50), deletions[:50])
+	for name, test := range map[string]struct {
+		setup, transaction []string
+		isBounded          bool
+	}{
+		"ordinary writes":      {nil, []string{update, denyAll}, false},
+		"rolled back peerings": {requests, []string{`type: network_delete, tenant: acme, name: db`, failure}, true},
+		"stored groups": {
+			[]string{`type: port_regroup, tenant: acme, name: p1, groups: [` + strings.Join(groups[:250], ", ") + `]`}, []string{update, update}, true,
+		},
+		"deleted networks that a moved rule awaits": {
+			slices.Repeat(spokeCycle, 20), []string{formatNetworkRulePut("moved", "web"), formatNetworkRulePut("moved", "db")}, true,
+		},
+	} {
+		f := newFixture(t).createTenantActor("acme")
+		for operations := range slices.Chunk(test.setup, 50) {
+			f.commit(operations...)
+		}
+		transactions := slices.Repeat([]BatchTransaction{{Operations: f.newCommand("", test.transaction...).Operations}}, 1000)
+		outcomes := f.commitBatch(Command{Time: testTime, Batch: &Batch{SessionID: f.openSession(), Sequence: 1, Transactions: transactions}})
+		assert.Equal(t, test.isBounded, outcomes[999].Rejection != nil && outcomes[999].Rejection.Code == CodeRateLimited, name)
+	}
+}
+
+func TestCountedCostDoesNotRevealTheSizeOfAPeer(t *testing.T) {
+	measureAcceptance := func(portCount int) int {
+		f := newFixture(t)
+		for index := range portCount {
+			f.commit(fmt.Sprintf(`type: port_create, tenant: globex, port: {name: p%d, network: web, host: h2}`, index))
+		}
+		f.commit(globexToAcme + "peering_request")
+		acme := f.createTenantActor("acme")
+		before := f.countedCost
+		acme.commit(acmeToGlobex + "peering_accept")
+		return f.countedCost - before
+	}
+	require.Equal(t, foreignNetworkCost, measureAcceptance(0))
+	require.Equal(t, foreignNetworkCost, measureAcceptance(100))
 }

@@ -26,6 +26,8 @@ type Batch struct {
 	SessionID    string             `json:"session"`
 	Sequence     uint64             `json:"sequence"`
 	Transactions []BatchTransaction `json:"transactions"`
+	// MaxCost, if not 0, refuses the remaining transactions once the counted cost exceeds it. Encode sets it from Level4.
+	MaxCost int `json:"max_cost,omitzero"`
 }
 
 // A BatchTransaction has either Operations or the Refusal that the proposing replica decided.
@@ -135,17 +137,33 @@ func (s *State) applyBatch(actor Actor, entry *Command, apply func(*Command) (Re
 	next.LastUseMilliseconds = max(previous.LastUseMilliseconds, entry.Time.UnixMilli())
 	if batch.Sequence > previous.Sequence {
 		next.Sequence = batch.Sequence
-		next.Outcomes = make([]Outcome, len(batch.Transactions))
-		for index, refusal := range s.listBudgetRefusals(actor, batch) {
-			transaction, outcome := &batch.Transactions[index], &next.Outcomes[index]
-			if outcome.Rejection = cmp.Or(transaction.Refusal, refusal); outcome.Rejection != nil {
-				continue
-			}
-			result, err := apply(transaction.getCommand(entry))
-			outcome.Version = result.Version
-			outcome.Rejection, _ = errors.AsType[*Error](err) // Every error from a State is an *Error.
+		next.SetOutcomes(s.applyBatchTransactions(actor, entry, apply))
+		if s.HasLevel(Level4) {
+			next.FixSize(func(index int) bool { return batch.Transactions[index].Refusal != nil })
 		}
 	}
 	s.sessions.PutSession(&next)
 	return next.Outcomes, nil
+}
+
+func (s *State) applyBatchTransactions(actor Actor, entry *Command, apply func(*Command) (Result, error)) []Outcome {
+	batch, initialCost := entry.Batch, s.countedCost
+	outcomes := make([]Outcome, len(batch.Transactions))
+	for index, refusal := range s.listLevel3Refusals(actor, entry) {
+		if batch.MaxCost != 0 && s.countedCost-initialCost > batch.MaxCost {
+			refusal = newBatchLimitError()
+		}
+		transaction, outcome := &batch.Transactions[index], &outcomes[index]
+		if outcome.Rejection = cmp.Or(transaction.Refusal, refusal); outcome.Rejection != nil {
+			continue
+		}
+		result, err := apply(transaction.getCommand(entry))
+		outcome.Version = result.Version
+		outcome.Rejection, _ = errors.AsType[*Error](err) // Every error from a State is an *Error.
+	}
+	return outcomes
+}
+
+func newBatchLimitError() *Error {
+	return syntax.NewError(CodeRateLimited, "", "the batch has reached its limit of work: send this transaction in a later batch")
 }

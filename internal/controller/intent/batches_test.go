@@ -190,13 +190,6 @@ func TestStoredRejectionsEvictOnlyTheLargestOwner(t *testing.T) {
 	acme.commitBatch(f.newBatch(acmeSessionID, 1, batchRulePut))
 }
 
-func TestSessionsNeedLevel2(t *testing.T) {
-	for _, entry := range []Command{{SessionNonce: "nonce"}, {Batch: &Batch{}}} {
-		_, err := entry.Encode(Level1)
-		require.Contains(t, requireCode(t, CodeStateConflict, err).Message, "requires feature level 2")
-	}
-}
-
 func FuzzApplyBatchEntry(f *testing.F) {
 	header, err := (&Command{Actor: SystemActor, Time: testTime, encodedBody: []byte{}}).Encode(Level2)
 	require.NoError(f, err)

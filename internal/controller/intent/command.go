@@ -29,11 +29,11 @@ type Command struct {
 	// SessionNonce, if not empty, creates a session for Actor. It is random, so that no other history has the same session id.
 	SessionNonce string
 	Batch        *Batch
-	// NextKeySequence, if not 0, is State.GetNextKeySequence on the proposer. It is encoded from Level3, with an IdempotencyKey.
+	// NextKeySequence, if not 0, is State.GetNextKeySequence on the proposer. It is encoded with an IdempotencyKey.
 	NextKeySequence uint64
 	// Fingerprint, if not empty, identifies the request in place of its operations. It is encoded like NextKeySequence.
 	Fingerprint string
-	ClockSteps  ClockSteps // Encoded from Level3, with a Time.
+	ClockSteps  ClockSteps // Encoded with a Time.
 
 	refusal     *loggedRefusal // Set by SetRefusal.
 	encodedBody []byte         // Set by DecodeCommand.
@@ -61,10 +61,13 @@ type loggedRefusal struct {
 	Rejection []byte `json:"rejection"`
 }
 
-// SetRefusal makes Apply store rejection with the IdempotencyKey of c, instead of executing its operations. It needs Level3.
+// SetRefusal makes Apply store rejection with the IdempotencyKey of c, unless that has a result. It replaces the operations,
+// which the previous release may be unable to decode, by one that only names the tenant whose keys the rejection joins.
 func (c *Command) SetRefusal(rejection *Error) error {
 	body, err := c.encodeBody()
 	c.refusal = &loggedRefusal{hashBytes(body), idempotency.EncodeOptionalRejection(rejection)}
+	tenant, _ := findKeyTenant(c.Operations)
+	c.Operations, c.encodedBody = []apitypes.Operation{{Type: apitypes.OperationTenantCheck, Tenant: tenant}}, nil
 	return err
 }
 
@@ -76,37 +79,36 @@ func (c *Command) encodeBody() ([]byte, error) {
 }
 
 // Encode returns the command in the log format of the committed featureLevel: a binary header and a JSON body, which may be compressed.
-// It returns the *Error of CheckFeatureLevel for a command that must not be proposed at featureLevel.
+// It returns an *Error for a transaction that is refused before the proposal (proposal_checks.go). Below MinFeatureLevel, only the
+// result of NewRaiseCommand may be proposed.
 func (c *Command) Encode(featureLevel int) ([]byte, error) {
-	if err := c.CheckFeatureLevel(featureLevel); err != nil {
+	featureLevel = max(featureLevel, MinFeatureLevel)
+	c, err := c.buildProposal(featureLevel)
+	if err != nil {
 		return nil, err
 	}
-	if featureLevel < Level2 && (c.SessionNonce != "" || c.Batch != nil) {
-		return nil, newLevelError("", "a session", Level2, featureLevel)
-	}
-	if featureLevel < Level2 {
-		c = c.omitLevel2ReadOnlyFields()
-	}
+	return c.encodeFormat(c.getFormatVersion(featureLevel))
+}
+
+// encodeFormat requires a formatVersion of at least MinFeatureLevel.
+func (c *Command) encodeFormat(formatVersion uint64) ([]byte, error) {
 	body, err := c.encodeBody()
 	if err != nil {
 		return nil, fmt.Errorf("encode command: %w", err)
 	}
-	if featureLevel >= Level2 {
-		body = compressBody(body)
-	}
+	body = compressBody(body)
 	const headerCapacity = 48
 	data := make([]byte, 0, headerCapacity+len(c.IdempotencyKey)+len(body))
-	formatVersion := c.getFormatVersion(featureLevel)
 	data = binary.AppendUvarint(data, formatVersion)
 	data = binary.AppendUvarint(data, c.Actor.TokenID)
 	data = record.AppendString(data, c.Actor.Role)
 	data = binary.AppendUvarint(data, uint64(c.Time.UnixMilli()))
 	data = record.AppendString(data, c.IdempotencyKey)
-	if formatVersion >= Level3 && c.IdempotencyKey != "" {
+	if c.IdempotencyKey != "" {
 		data = binary.AppendUvarint(data, c.NextKeySequence)
 		data = record.AppendString(data, c.Fingerprint)
 	}
-	if steps := c.ClockSteps; formatVersion >= Level3 && !c.Time.IsZero() {
+	if steps := c.ClockSteps; !c.Time.IsZero() {
 		for _, seconds := range [...]uint64{steps.SessionSeconds, steps.KeySeconds, steps.MinKeySeconds, steps.BackwardSeconds} {
 			data = binary.AppendUvarint(data, seconds)
 		}
@@ -217,6 +219,7 @@ func (s *State) applyTransaction(command *Command) (Result, *Error) {
 // writeRecords returns a transaction that awaits publishVersion, or changes nothing.
 func (s *State) writeRecords(command *Command) (*transaction, *Error) {
 	if prepared := s.takePreparation(command); prepared != nil {
+		s.countedCost += prepared.transaction.executionCost
 		if prepared.rejection != nil {
 			return nil, prepared.rejection
 		}
@@ -224,7 +227,9 @@ func (s *State) writeRecords(command *Command) (*transaction, *Error) {
 		return prepared.transaction, nil
 	}
 	transaction := s.beginTransaction(command)
-	if err := transaction.execute(); err != nil {
+	err := transaction.execute()
+	s.countedCost += transaction.executionCost
+	if err != nil {
 		transaction.rollBack()
 		return nil, err
 	}
@@ -235,7 +240,7 @@ func (s *State) writeRecords(command *Command) (*transaction, *Error) {
 // DryRun validates a transaction like Apply, changes nothing, and returns the sorted names of the hosts in
 // the old or new span of the networks that it names. A fork must be discarded afterwards.
 func (s *State) DryRun(command *Command) ([]string, error) {
-	if err := command.CheckFeatureLevel(s.FeatureLevel()); err != nil {
+	if err := checkProposal(command.Actor, command.Operations, s.FeatureLevel()); err != nil {
 		return nil, err
 	}
 	transaction := s.beginTransaction(command)

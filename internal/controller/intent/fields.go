@@ -2,10 +2,8 @@ package intent
 
 import (
 	"math/bits"
-	"slices"
 
 	"norvale.example/fabric/client/apitypes"
-	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // Every field of apitypes.Operation, and every nested field that is newer than the field that contains it. An error
@@ -91,37 +89,4 @@ func listPresentFields(operation *apitypes.Operation) (fields fieldSet) {
 
 func (f fieldSet) getFirstName() string {
 	return fieldDescriptors[bits.TrailingZeros64(uint64(f))].path
-}
-
-// omitLevel2ReadOnlyFields returns a copy of c without the fields that requests ignore and that the release of Level1 cannot decode.
-// They cannot be in fieldDescriptors, because Level2 accepts them wherever their parent is accepted.
-func (c *Command) omitLevel2ReadOnlyFields() *Command {
-	clearFields := func(network apitypes.Network) apitypes.Network {
-		network.EffectiveMTU = 0
-		return network
-	}
-	cleared := *c
-	cleared.Operations = slices.Clone(c.Operations)
-	for index := range cleared.Operations {
-		operation := &cleared.Operations[index]
-		if operation.Network != nil {
-			operation.Network = new(clearFields(*operation.Network))
-		}
-		if len(operation.Networks) > 0 {
-			operation.Networks = collection.MapSlice(operation.Networks, clearFields)
-		}
-	}
-	return &cleared
-}
-
-// HasLevelDependentBody reports whether c has a field that Encode omits at Level1.
-func (c *Command) HasLevelDependentBody() bool {
-	hasField := func(network apitypes.Network) bool { return network.EffectiveMTU != 0 }
-	for index := range c.Operations {
-		operation := &c.Operations[index]
-		if operation.Network != nil && hasField(*operation.Network) || slices.ContainsFunc(operation.Networks, hasField) {
-			return true
-		}
-	}
-	return false
 }

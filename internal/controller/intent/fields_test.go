@@ -60,7 +60,7 @@ func listJSONPaths(value any, prefix string) (paths []string) {
 
 // The files list the fields of apitypes.Operation in the release of each level. That release stops on any other field.
 func TestNoRequestFieldReachesAReleaseThatCannotDecodeIt(t *testing.T) {
-	for level := Level1; level <= Level3; level++ {
+	for level := MinFeatureLevel; level <= Level3; level++ {
 		text, err := os.ReadFile(fmt.Sprintf("testdata/level%d-fields.txt", level))
 		require.NoError(t, err)
 		expected, actual := map[string]bool{}, map[string]bool{}
@@ -72,12 +72,13 @@ func TestNoRequestFieldReachesAReleaseThatCannotDecodeIt(t *testing.T) {
 		}
 		operations := make([]apitypes.Operation, 1)
 		setEachField(reflect.ValueOf(operations).Index(0), func() {
-			encoded, err := (&Command{Actor: SystemActor, Operations: operations}).Encode(level)
-			if err != nil {
-				requireCode(t, CodeStateConflict, err)
+			command := &Command{Actor: SystemActor, Operations: operations}
+			if command.NeedsHigherLevel(level) {
 				return
 			}
-			command, err := DecodeCommand(encoded)
+			encoded, err := command.Encode(level)
+			require.NoError(t, err)
+			command, err = DecodeCommand(encoded)
 			require.NoError(t, err)
 			var body any
 			require.NoError(t, json.Unmarshal(command.encodedBody, &body))

@@ -10,12 +10,10 @@ func TestFingerprintReplacesOperationsOfKey(t *testing.T) {
 	f := newFixtureAtLevel(t, Level2)
 	apply := func(key, fingerprint, operation string) (Result, error) {
 		command := f.newCommand(key, operation)
-		command.Fingerprint = fingerprint
-		encoded, err := command.Encode(f.FeatureLevel())
-		require.NoError(t, err)
-		command, err = DecodeCommand(encoded)
-		require.NoError(t, err)
-		return f.Apply(command)
+		if f.HasLevel(Level3) {
+			command.Fingerprint = fingerprint
+		}
+		return f.Apply(f.logCommand(command))
 	}
 	requireVersion := func(expected uint64, key, operation string) {
 		result, err := apply(key, "file", operation)

@@ -41,7 +41,7 @@ func newFixtureAtLevel(t *testing.T, featureLevel int) *fixture {
 	return f
 }
 
-// newCommand passes the command through its encoding, as the log does.
+// newCommand passes the command through its encoding, as the log does. It omits the checks before the proposal.
 func (f *fixture) newCommand(key string, operations ...string) *Command {
 	f.t.Helper()
 	command := &Command{Actor: f.actor, Time: testTime, IdempotencyKey: key}
@@ -52,7 +52,11 @@ func (f *fixture) newCommand(key string, operations ...string) *Command {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	require.NoError(f.t, decoder.Decode(&command.Operations))
-	data, err := command.Encode(MaxFeatureLevel)
+	return f.logCommand(command)
+}
+
+func (f *fixture) logCommand(command *Command) *Command {
+	data, err := command.encodeFormat(command.getFormatVersion(max(f.FeatureLevel(), MinFeatureLevel)))
 	require.NoError(f.t, err)
 	command, err = DecodeCommand(data)
 	require.NoError(f.t, err)
@@ -68,7 +72,11 @@ func (f *fixture) commit(operations ...string) Result {
 
 func (f *fixture) expectRejection(code ErrorCode, operations ...string) Error {
 	f.t.Helper()
-	_, err := f.Apply(f.newCommand("", operations...))
+	command := f.newCommand("", operations...)
+	if refusal := checkProposal(f.actor, command.Operations, f.FeatureLevel()); refusal != nil && f.HasLevel(Level4) {
+		return requireCode(f.t, code, refusal)
+	}
+	_, err := f.Apply(command)
 	return requireCode(f.t, code, err)
 }
 

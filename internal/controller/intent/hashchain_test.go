@@ -10,7 +10,7 @@ import (
 )
 
 func applyLogged(t *testing.T, state *State, operations ...apitypes.Operation) VersionHash {
-	encoded, err := (&Command{Actor: SystemActor, Time: testTime, Operations: operations}).Encode(state.FeatureLevel())
+	encoded, err := (&Command{Actor: SystemActor, Time: testTime, Operations: operations}).encodeFormat(Level3)
 	require.NoError(t, err)
 	command, err := DecodeCommand(encoded)
 	require.NoError(t, err)

@@ -89,7 +89,7 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 		}
 	}
 	if rejection != nil {
-		stored.Rejection = new(*rejection)
+		stored.SetRejection(*rejection, s.HasLevel(Level4))
 	} else if owner == idempotency.ProviderKeyOwner {
 		owner = s.getKeyOwner(actor, command.Operations) // The transaction may have created its tenant.
 	}
@@ -103,10 +103,19 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 
 // getRequestHash returns the hash of the command's fingerprint, or BodyHash if it has none or an attempt before Level3 stored that.
 func (s *State) getRequestHash(actor Actor, command *Command, bodyHash uint64) uint64 {
-	if command.Fingerprint == "" || s.HasResultForBody(actor, command.IdempotencyKey, bodyHash) {
+	if command.Fingerprint == "" || s.hasResultForBody(actor, command.IdempotencyKey, bodyHash) {
 		return bodyHash
 	}
 	return hashFingerprint(command.Fingerprint)
+}
+
+// hasResultForBody reports whether key has a result that a request of actor with bodyHash would get.
+func (s *State) hasResultForBody(actor Actor, key string, bodyHash uint64) bool {
+	first, _ := s.findFirstResult(actor, key, bodyHash)
+	if first == nil || first.BodyHash != bodyHash {
+		first = s.findLevel1Result(actor, key, bodyHash)
+	}
+	return first != nil && first.BodyHash == bodyHash
 }
 
 // hashFingerprint has an input that is no body.
@@ -153,17 +162,7 @@ func (s *State) getKeyOwner(actor Actor, operations []apitypes.Operation) uint64
 	if actor.Role != apitypes.RoleAdministrator {
 		return actor.GetKeyNamespace()*idempotency.KeyClassCount + idempotency.KeysOfOwnTokens
 	}
-	firstName, class := "", uint64(idempotency.KeysOfAdministrators)
-	for index := range operations {
-		name := operations[index].Tenant
-		if token := operations[index].Token; token != nil {
-			name = token.Tenant
-		}
-		firstName = cmp.Or(firstName, name)
-		if name != "" && name != firstName {
-			class = idempotency.KeysOfSeveralTenants
-		}
-	}
+	firstName, class := findKeyTenant(operations)
 	if tenant, exists := s.tenantsByName.Get(firstName); exists {
 		return tenant.ID*idempotency.KeyClassCount + class
 	}
@@ -174,4 +173,20 @@ func (s *State) getKeyOwner(actor Actor, operations []apitypes.Operation) uint64
 // Without any, earliest exceeds latest.
 func (s *State) GetExpiryTimeRange() (earliest, latest int64) {
 	return idempotency.GetTimeRange(&s.keyedResults, s.sessions)
+}
+
+// findKeyTenant returns the first tenant that operations name, and the class of an administrator's key for them.
+func findKeyTenant(operations []apitypes.Operation) (firstName string, class uint64) {
+	class = idempotency.KeysOfAdministrators
+	for index := range operations {
+		name := operations[index].Tenant
+		if token := operations[index].Token; token != nil {
+			name = token.Tenant
+		}
+		firstName = cmp.Or(firstName, name)
+		if name != "" && name != firstName {
+			class = idempotency.KeysOfSeveralTenants
+		}
+	}
+	return firstName, class
 }

@@ -36,7 +36,9 @@ func TestAmbiguousInputIsAcceptedOnlyAtLevel1(t *testing.T) {
 		{"tunnel_address", `type: host_create, name: h5, tunnel_address: 255.255.255.255`},
 	} {
 		newFixtureAtLevel(t, Level1).commit(test.operation)
-		require.Equal(t, test.field, newFixture(t).expectRejection(CodeInvalid, test.operation).Field, test.operation)
+		for level := Level2; level <= MaxFeatureLevel; level++ {
+			require.Equal(t, test.field, newFixtureAtLevel(t, level).expectRejection(CodeInvalid, test.operation).Field, test.operation)
+		}
 	}
 	f := newFixture(t)
 	f.commit(`type: port_regroup, tenant: acme, name: p1, groups: []`)
@@ -186,4 +188,12 @@ func TestPreviousHostFollowsMovesAndRecompilesWithItsHost(t *testing.T) {
 	for _, operation := range []string{readdress, "host_fence", "host_decommission"} {
 		require.Equal(t, []uint64{portID}, f.commit(`name: h2, type: ` + operation).Change.Networks[0].PortIDs, operation)
 	}
+}
+
+func TestTokenThatAnEarlierReleaseAcceptedIsListedWithAValidExpiry(t *testing.T) {
+	f := newFixtureAtLevel(t, Level2)
+	f.createActor("late", `role: join, expires_at: "9999-12-31T23:59:59-05:00"`)
+	tokens, _, err := f.ListTokens(f.actor, Page{})
+	require.NoError(t, err)
+	require.Equal(t, maxExpiryTime, tokens[0].ExpiresAt)
 }

@@ -64,6 +64,7 @@ type kindDescriptor interface {
 	decodeValue(encoded []byte) (any, error)
 	deleteOwned(t *transaction)
 	getQuotaUsage(tenant *tenantIndex) (count, limit int)
+	getTableSize(value any) int
 	extendPolicy(s *State, viewer Actor, tenant *tenantIndex, policy *apitypes.Policy)
 }
 
@@ -213,4 +214,11 @@ func (k *recordKind[R]) extendPolicy(s *State, viewer Actor, tenant *tenantIndex
 	if k.addToPolicy != nil {
 		k.addToPolicy(s, viewer, tenant, policy)
 	}
+}
+
+func (k *recordKind[R]) getTableSize(value any) int {
+	if sized, hasSize := value.(interface{ GetTableSize() int }); hasSize {
+		return sized.GetTableSize()
+	}
+	return 0
 }

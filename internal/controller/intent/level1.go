@@ -20,8 +20,8 @@ func (t *transaction) ignoreAtLevel1(rejection *Error) *Error {
 }
 
 // getAcceptedFields removes the fields that level 1 can decode but does not accept for an operation type.
-func (t *transaction) getAcceptedFields(operationType string, fields fieldSet) fieldSet {
-	if !t.HasLevel(Level2) && operationType == apitypes.OperationHostDecommission {
+func getAcceptedFields(operationType string, fields fieldSet, featureLevel int) fieldSet {
+	if featureLevel < Level2 && operationType == apitypes.OperationHostDecommission {
 		return fields &^ fieldTunnelAddress
 	}
 	return fields

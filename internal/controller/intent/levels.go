@@ -3,6 +3,7 @@ package intent
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -11,62 +12,39 @@ import (
 // The feature levels. Replicas of two releases apply one log during an upgrade, and a log entry replays with
 // the result that it first had. So Apply changes its results, and a replica its stored formats, only once
 // the committed level includes the change.
+//
+// From Level4, a result is the acceptance of a transaction, or the Code, Field and OperationIndex of its rejection. Nothing
+// depends on the Message, on an estimate, or on the checks in proposal_checks.go.
 const (
 	Level1 = 1
 	Level2 = 2
 	Level3 = 3
+	Level4 = 4
+	// MinFeatureLevel is the lowest level at which this release serves writes and switches. It only replays the lower ones.
+	MinFeatureLevel = Level3
 	// MaxFeatureLevel is the highest feature level that this release implements.
-	MaxFeatureLevel = Level3
+	MaxFeatureLevel = Level4
 )
 
 // HasLevel reports whether the committed feature level is at least level.
 func (s *State) HasLevel(level int) bool { return s.FeatureLevel() >= level }
 
-// CheckFeatureLevel returns an *Error if the command uses an operation or a field that the committed featureLevel
-// does not include, however invalid it is otherwise: a replica of an earlier release cannot decode it.
-func (c *Command) CheckFeatureLevel(featureLevel int) error {
-	if featureLevel >= MaxFeatureLevel {
-		return nil
-	}
-	if c.Observation != nil && featureLevel < Level2 {
-		return newLevelError("", "an observation", Level2, featureLevel)
-	}
-	if c.Reservation != nil && featureLevel < Level2 {
-		return newLevelError("", "a reservation", Level2, featureLevel)
-	}
-	for index := range c.Operations {
-		operation := &c.Operations[index]
-		err := checkOperationLevel(operation, featureLevel)
-		if err == nil && operation.Type == apitypes.OperationFeatureLevelSet && c.Actor.Role == apitypes.RoleAdministrator {
-			err = c.checkRaise(operation, featureLevel)
-		}
-		if err != nil {
-			err.OperationIndex = index
-			return err
-		}
-	}
-	return nil
-}
+// IsReplayOnly reports whether the state awaits the command of NewRaiseCommand.
+func (s *State) IsReplayOnly() bool { return !s.HasLevel(MinFeatureLevel) }
 
-func checkOperationLevel(operation *apitypes.Operation, featureLevel int) *Error {
-	if level := operationDescriptors[operation.Type].level; level > featureLevel {
-		return newLevelError("type", operation.Type, level, featureLevel)
-	}
-	for _, field := range fieldDescriptors {
-		if field.level > featureLevel && field.isPresent(operation) {
-			return newLevelError(field.path, "the field "+field.path, field.level, featureLevel)
-		}
-	}
-	return nil
+// NewRaiseCommand returns the command that raises a replay-only state to MinFeatureLevel.
+func NewRaiseCommand(now time.Time) Command {
+	operation := apitypes.Operation{Type: apitypes.OperationFeatureLevelSet, FeatureLevel: MinFeatureLevel}
+	return Command{Actor: SystemActor, Time: now, Operations: []apitypes.Operation{operation}}
 }
 
 // checkRaise refuses a raise that Apply might reject. Its log entry would stop the previous release although the
 // level stayed.
-func (c *Command) checkRaise(operation *apitypes.Operation, featureLevel int) *Error {
+func checkRaise(operation *apitypes.Operation, operationCount, featureLevel int) *Error {
 	if err := validateFeatureLevel(operation.FeatureLevel, featureLevel, MaxFeatureLevel); err != nil {
 		return err
 	}
-	if operation.FeatureLevel > featureLevel && (len(c.Operations) > 1 || listPresentFields(operation) != fieldFeatureLevel) {
+	if operation.FeatureLevel > featureLevel && (operationCount > 1 || listPresentFields(operation) != fieldFeatureLevel) {
 		return syntax.NewError(CodeInvalid, "feature_level", "a transaction that raises the feature level must have no other operation or field")
 	}
 	return nil
@@ -84,7 +62,7 @@ func (t *transaction) setFeatureLevel(operation *apitypes.Operation) *Error {
 	maximum := max(t.FeatureLevel(), int(t.command.getFormatVersion(t.FeatureLevel())))
 	if err := cmp.Or(
 		validateFeatureLevel(operation.FeatureLevel, t.FeatureLevel(), maximum),
-		t.command.checkRaise(operation, t.FeatureLevel()),
+		checkRaise(operation, len(t.command.Operations), t.FeatureLevel()),
 	); err != nil {
 		return err
 	}
@@ -98,12 +76,6 @@ func (t *transaction) setFeatureLevel(operation *apitypes.Operation) *Error {
 		t.markPortsWithoutEntryChanged()
 	}
 	return nil
-}
-
-func newLevelError(field, feature string, requiredLevel, featureLevel int) *Error {
-	return syntax.NewError(CodeStateConflict, field,
-		"%s requires feature level %d, but the cluster has feature level %d: an administrator raises it after upgrading every node",
-		feature, requiredLevel, featureLevel)
 }
 
 // getFormatVersion returns the command format that a replica proposes at featureLevel. A raise already has

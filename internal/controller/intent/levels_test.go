@@ -2,6 +2,7 @@ package intent
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,53 +13,111 @@ import (
 	"norvale.example/fabric/internal/testutil"
 )
 
-const raiseLevel = `type: feature_level_set, feature_level: 2`
+const (
+	raiseLevel    = `type: feature_level_set, feature_level: 2`
+	raiseToLevel4 = `type: feature_level_set, feature_level: 4`
+)
 
 var raiseOperations = []apitypes.Operation{{Type: apitypes.OperationFeatureLevelSet, FeatureLevel: Level2}}
 
-func TestLevel1RefusesNewFieldsBeforeTheProposal(t *testing.T) {
-	f := newFixtureAtLevel(t, Level1)
-	for operation, field := range map[string]string{
-		`type: port_update, tenant: acme, name: p1, limits: {}`:                       "limits",
-		`type: port_create, tenant: acme, port: {name: p2, network: web, limits: {}}`: "port.limits",
-		`type: host_update, name: h1, privileged_tunnel_port: false`:                  "privileged_tunnel_port",
-		`type: unknown, remote_network_name: web`:                                     "remote_network_name",
-		`type: rule_delete, tenant: absent, former_machine_stopped: true`:             "former_machine_stopped",
-		`type: restore_release`: "type",
-	} {
-		command := f.newCommand("", `type: invalid`, operation)
-		_, err := command.Encode(Level1)
-		rejection := requireCode(t, CodeStateConflict, err)
-		require.Equal(t, []any{1, field}, []any{rejection.OperationIndex, rejection.Field})
-		require.Contains(t, rejection.Message, "requires feature level 2, but the cluster has feature level 1")
-		_, dryRunError := f.DryRun(command)
-		require.Equal(t, err, dryRunError)
+// addLevel4Operation defines an operation that the previous release lacks.
+func addLevel4Operation(t *testing.T) (operation string) {
+	descriptor := operationDescriptors[apitypes.OperationTenantCheck]
+	descriptor.level = Level4
+	operationDescriptors["tenant_test"] = descriptor
+	t.Cleanup(func() { delete(operationDescriptors, "tenant_test") })
+	return `type: tenant_test, tenant: acme`
+}
+
+// propose applies a transaction as a replica does.
+func (f *fixture) propose(key string, operations ...string) any {
+	return f.applyEntry(Command{Time: testTime, IdempotencyKey: key, Operations: f.newCommand("", operations...).Operations})
+}
+
+func TestLevel3RefusesNewOperationsBeforeTheProposal(t *testing.T) {
+	f, operation := newFixtureAtLevel(t, Level3), addLevel4Operation(t)
+	command := f.newCommand("", `type: invalid`, operation)
+	require.True(t, command.NeedsHigherLevel(Level3))
+	_, err := command.Encode(Level3)
+	rejection := requireCode(t, CodeStateConflict, err)
+	require.Equal(t, []any{1, "type"}, []any{rejection.OperationIndex, rejection.Field})
+	require.Contains(t, rejection.Message, "requires feature level 4, but the cluster has feature level 3")
+	_, dryRunError := f.DryRun(command)
+	require.Equal(t, err, dryRunError)
+	require.Contains(t, f.expectRejection(CodeInvalid, operation).Message, "unknown operation type", "as the previous release logged it")
+
+	batch := f.newBatch(f.openSession(), 1, operation, regroupPort)
+	require.True(t, batch.NeedsHigherLevel(Level3))
+	outcomes := f.commitBatch(batch)
+	require.Equal(t, []any{CodeStateConflict, f.Version()}, []any{outcomes[0].Rejection.Code, outcomes[1].Version})
+	for _, entry := range []*Command{&batch, f.newCommand("key", operation)} {
+		encoded, err := entry.Encode(Level3)
+		require.NoError(t, err)
+		require.EqualValues(t, Level3, encoded[0])
+		require.NotRegexp(t, `"tenant_test"|max_cost`, string(encoded))
 	}
-	_, err := (&Command{Observation: &Observation{}}).Encode(Level1)
-	requireCode(t, CodeStateConflict, err)
+}
+
+func TestRefusalForTheFeatureLevelIsStoredWithItsKey(t *testing.T) {
+	f, operation := newFixtureAtLevel(t, Level3), addLevel4Operation(t)
+	refusal := f.propose("refused", operation)
+	requireCode(t, CodeStateConflict, refusal.(error))
+	f.commit(raiseToLevel4)
+	require.Equal(t, refusal, f.propose("refused", operation))
+	requireCode(t, CodeIdempotencyKeyReused, f.propose("refused", regroupPort).(error))
+	require.Equal(t, f.Version()+1, f.propose("new", operation))
+}
+
+func TestChecksBeforeTheProposalAreNoResultsOfLevel4(t *testing.T) {
+	const operation = `type: port_regroup, tenant: acme, name: p1`
+	f := newFixtureAtLevel(t, Level3)
+	proposedBeforeTheRaise := f.newCommand("", operation)
+	f.commit(raiseToLevel4)
+	_, err := f.Apply(proposedBeforeTheRaise)
+	requireCode(t, CodeInvalid, err)
+
+	version := f.commitWithKey("accepted by another release", operation).Version
+	require.Equal(t, version, f.propose("accepted by another release", operation))
+	requireCode(t, CodeInvalid, f.propose("new", operation).(error))
+}
+
+func TestRetentionDoesNotDependOnTheTextOfRejectionsAtLevel4(t *testing.T) {
+	measureSizes := func(level, nameLength int) []int {
+		f, operation := newFixtureAtLevel(t, level), `type: rule_delete, tenant: acme, name: `+strings.Repeat("x", nameLength)
+		f.propose("key", operation)
+		f.commitBatch(f.newBatch(f.openSession(), 1, operation))
+		reloaded := reloadState(t, f.State)
+		return []int{f.keyedResults.GetWeight(), f.sessions.GetSize(), reloaded.keyedResults.GetWeight(), reloaded.sessions.GetSize()}
+	}
+	require.NotEqual(t, measureSizes(Level3, 1), measureSizes(Level3, 250))
+	sizes := measureSizes(Level4, 1)
+	require.Equal(t, sizes, measureSizes(Level4, 250))
+	require.Equal(t, sizes[:2], sizes[2:])
 }
 
 func TestOnlyValidRaiseHasTheFormatThatStopsThePreviousRelease(t *testing.T) {
-	f := newFixtureAtLevel(t, Level1)
+	f := newFixtureAtLevel(t, Level3)
 	for command, expected := range map[*Command]byte{
-		f.newCommand("", regroupPort):                                 1,
-		f.newCommand("", `type: feature_level_set, feature_level: 1`): 1,
-		f.createTenantActor("acme").newCommand("", raiseLevel):        1,
-		f.newCommand("", raiseLevel):                                  2,
+		f.newCommand("", regroupPort):                                 3,
+		f.newCommand("", `type: feature_level_set, feature_level: 3`): 3,
+		f.createTenantActor("acme").newCommand("", raiseToLevel4):     3,
+		f.newCommand("key", raiseToLevel4, regroupPort):               3,
+		f.newCommand("", raiseToLevel4):                               4,
 	} {
-		encoded, err := command.Encode(Level1)
+		command.loggedFormatVersion = 0
+		encoded, err := command.Encode(Level3)
 		require.NoError(t, err)
 		require.Equal(t, expected, encoded[0])
 	}
-	for _, operations := range [][]string{{raiseLevel, regroupPort}, {raiseLevel + ", name: x"}, {raiseLevel + "0"}} {
-		_, err := f.newCommand("", operations...).Encode(Level1)
+	for _, operations := range [][]string{{raiseToLevel4, regroupPort}, {raiseToLevel4 + ", name: x"}, {raiseToLevel4 + "0"}} {
+		_, err := f.newCommand("", operations...).Encode(Level3)
 		requireCode(t, CodeInvalid, err)
 	}
 }
 
 func TestSnapshotFormatFollowsLevelWhichRestoreKeeps(t *testing.T) {
 	f := newFixtureAtLevel(t, Level1)
-	_, err := f.DryRun(f.newCommand("", raiseLevel))
+	_, err := f.DryRun(new(NewRaiseCommand(testTime)))
 	require.NoError(t, err)
 	f.State = reloadState(t, f.State)
 	f.AdvanceForRestore(testTime)
@@ -106,24 +165,22 @@ func TestStateAfterRaiseDoesNotDependOnRestarts(t *testing.T) {
 	})
 }
 
-func TestRaiseToLevel3(t *testing.T) {
-	const raiseToLevel3 = `type: feature_level_set, feature_level: 3`
-	for _, level := range []int{Level1, Level2} {
-		f := newFixtureAtLevel(t, level)
+func TestRaiseNeedsTheFormatOfItsLevel(t *testing.T) {
+	for level := Level1; level < MaxFeatureLevel; level++ {
+		f, target := newFixtureAtLevel(t, level), max(level+1, MinFeatureLevel)
 		first := f.commitWithKey("before", regroupPort)
-		encoded, err := (&Command{Actor: SystemActor, Operations: f.newCommand("", raiseToLevel3).Operations}).Encode(level)
-		require.NoError(t, err)
-		require.EqualValues(t, Level3, encoded[0], "the format that stops the earlier releases")
+		raise := f.newCommand("", fmt.Sprint("type: feature_level_set, feature_level: ", target))
+		require.EqualValues(t, target, raise.loggedFormatVersion, "the format that stops the earlier releases")
 
-		encoded[0] = byte(level)
-		loggedByEarlierRelease, err := DecodeCommand(encoded)
-		require.NoError(t, err)
-		_, err = f.Apply(loggedByEarlierRelease)
+		loggedByEarlierRelease := *raise
+		loggedByEarlierRelease.loggedFormatVersion = uint64(level)
+		_, err := f.Apply(&loggedByEarlierRelease)
 		require.Contains(t, requireCode(t, CodeInvalid, err).Message, fmt.Sprintf("expected %d to %d", level, level))
 
-		f.commit(raiseToLevel3)
+		_, err = f.Apply(raise)
+		require.NoError(t, err)
 		f.State = reloadState(t, f.State)
-		require.Equal(t, Level3, f.FeatureLevel())
+		require.Equal(t, target, f.FeatureLevel())
 		require.Equal(t, Result{Version: first.Version}, f.commitWithKey("before", regroupPort))
 	}
 }

@@ -66,7 +66,7 @@ func (t *transaction) addNetwork(field string, input *apitypes.Network) *Error {
 	if cidr.Bits() > maxNetworkPrefixLength {
 		return syntax.NewInvalidError(field+".cidr", cidr, "a prefix length of at most 30")
 	}
-	if err := t.ignoreAtLevel1(validateNetworkCIDR(field+".cidr", cidr)); err != nil {
+	if err := t.filterInputError(validateNetworkCIDR(field+".cidr", cidr)); err != nil {
 		return err
 	}
 	if _, exists := t.tenant.networks.Get(input.Name); exists {
@@ -84,7 +84,7 @@ func (t *transaction) setNetworkOptions(field string, network *Network, input *a
 	}
 	network.MTU = uint16(input.MTU)
 	network.DNSServers, err = syntax.ParseAddresses(field+".dns_servers", input.DNSServers, syntax.MaxDNSServerCount)
-	return cmp.Or(err, t.ignoreAtLevel1(validateServerAddresses(field+".dns_servers", network.DNSServers...)))
+	return cmp.Or(err, t.filterInputError(validateServerAddresses(field+".dns_servers", network.DNSServers...)))
 }
 
 func (t *transaction) updateNetwork(operation *apitypes.Operation) *Error {

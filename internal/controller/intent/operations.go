@@ -13,8 +13,8 @@ type operationDescriptor struct {
 	role               string // A role that may execute it in addition to administrators.
 	required, optional fieldSet
 	hasNoPreconditions bool // Otherwise preconditionFields are optional.
-	// validateFromLevel2, if set, rejects input that feature level 1 accepts.
-	validateFromLevel2 func(*apitypes.Operation) *Error
+	// validate, if set, refuses input before the proposal. It may rely on the required fields. Apply never calls it.
+	validate func(*apitypes.Operation) *Error
 }
 
 var operationDescriptors = func() map[string]operationDescriptor {
@@ -23,6 +23,7 @@ var operationDescriptors = func() map[string]operationDescriptor {
 	return map[string]operationDescriptor{
 		apitypes.OperationTenantCreate: {
 			level: Level1, execute: t.createTenant, required: fieldTenant, optional: fieldNetworks | fieldQuota | fieldMaxTableBytes,
+			validate: validateTenantCreation,
 		},
 		apitypes.OperationTenantUpdate: {
 			level: Level1, execute: t.updateTenant, required: fieldTenant | fieldQuota, optional: fieldMaxTableBytes | fieldUpdateFields,
@@ -30,24 +31,29 @@ var operationDescriptors = func() map[string]operationDescriptor {
 		apitypes.OperationTenantCheck:  {level: Level1, execute: t.checkTenant, role: tenant, required: fieldTenant},
 		apitypes.OperationTenantDelete: {level: Level1, execute: t.deleteTenant, required: fieldTenant},
 
-		apitypes.OperationNetworkCreate: {level: Level1, execute: t.createNetwork, role: tenant, required: fieldTenant | fieldNetwork},
+		apitypes.OperationNetworkCreate: {
+			level: Level1, execute: t.createNetwork, role: tenant, required: fieldTenant | fieldNetwork, validate: validateNetworkCreation,
+		},
 		apitypes.OperationNetworkUpdate: {
 			level: Level1, execute: t.updateNetwork, role: tenant, required: fieldTenant | fieldNetwork, optional: fieldUpdateFields,
+			validate: validateNetworkUpdate,
 		},
 		apitypes.OperationNetworkDelete: {level: Level1, execute: t.deleteNetwork, role: tenant, required: resourceFields},
 
 		apitypes.OperationPortCreate: {
 			level: Level1, execute: t.createPort, role: tenant, required: fieldTenant | fieldPort, optional: fieldPortLimits,
+			validate: validatePortCreation,
 		},
 		apitypes.OperationPortDelete: {level: Level1, execute: t.deletePort, role: tenant, required: resourceFields},
 		apitypes.OperationPortRegroup: {
 			level: Level1, execute: editPort(t.regroupPort), role: tenant, required: resourceFields,
-			validateFromLevel2: validateGroupsPresent,
-			optional:           fieldGroups,
+			validate: validateGroupsPresent,
+			optional: fieldGroups,
 		},
 		apitypes.OperationPortUpdate: {
 			level: Level1, execute: editPort(t.updatePort), role: tenant, required: resourceFields,
 			optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldLimits | fieldUpdateFields,
+			validate: validatePortUpdate,
 		},
 		apitypes.OperationPortMove:          {level: Level1, execute: editPort(t.movePort), required: resourceFields | fieldHost},
 		apitypes.OperationPortUnbind:        {level: Level1, execute: editPort(t.movePort), required: resourceFields},
@@ -56,7 +62,7 @@ var operationDescriptors = func() map[string]operationDescriptor {
 		apitypes.OperationMigrationAbort:    {level: Level1, execute: editPort(t.endMigration), required: resourceFields},
 
 		apitypes.OperationRulePut: {
-			level: Level1, execute: t.putRule, role: tenant, required: fieldTenant | fieldRule, validateFromLevel2: validatePortBounds,
+			level: Level1, execute: t.putRule, role: tenant, required: fieldTenant | fieldRule, validate: validateRule,
 			optional: fieldRemoteNetworkName,
 		},
 		apitypes.OperationRuleDelete: {level: Level1, execute: t.deleteRule, role: tenant, required: resourceFields},
@@ -67,16 +73,16 @@ var operationDescriptors = func() map[string]operationDescriptor {
 		apitypes.OperationPeeringDelete:  {level: Level1, execute: t.deletePeering, role: tenant, required: peeringFields},
 
 		apitypes.OperationHostCreate: {
-			level: Level1, execute: t.createHost, required: fieldName | fieldTunnelAddress, validateFromLevel2: validateTunnel,
+			level: Level1, execute: t.createHost, required: fieldName | fieldTunnelAddress, validate: validateTunnel,
 			optional: fieldRack,
 		},
 		apitypes.OperationHostEnroll: {
 			level: Level1, execute: t.enrollHost, role: apitypes.RoleJoin, required: fieldName, hasNoPreconditions: true,
-			validateFromLevel2: validateTunnel,
-			optional:           fieldRack | fieldTunnelAddress,
+			validate: validateTunnel,
+			optional: fieldRack | fieldTunnelAddress,
 		},
 		apitypes.OperationHostUpdate: {
-			level: Level1, execute: t.updateHost, required: fieldName, validateFromLevel2: validateTunnel,
+			level: Level1, execute: t.updateHost, required: fieldName, validate: validateTunnel,
 			optional: fieldRack | fieldTunnelAddress | fieldFormerMachineStopped | fieldPrivilegedTunnelPort | fieldTunnelMTU,
 		},
 		apitypes.OperationHostFence:   {level: Level1, execute: t.setHostFence, required: fieldName},
@@ -85,7 +91,9 @@ var operationDescriptors = func() map[string]operationDescriptor {
 			level: Level1, execute: t.decommissionHost, required: fieldName, optional: fieldTunnelAddress,
 		},
 
-		apitypes.OperationTokenCreate: {level: Level1, execute: t.createToken, required: fieldToken, hasNoPreconditions: true},
+		apitypes.OperationTokenCreate: {
+			level: Level1, execute: t.createToken, required: fieldToken, hasNoPreconditions: true, validate: validateTokenExpiry,
+		},
 		apitypes.OperationTokenDelete: {level: Level1, execute: t.deleteToken, required: fieldName},
 
 		apitypes.OperationFeatureLevelSet: {
@@ -100,16 +108,16 @@ var operationDescriptors = func() map[string]operationDescriptor {
 	}
 }()
 
-// checkOperation authorizes an operation and checks its set of fields.
-func (t *transaction) checkOperation(operation *apitypes.Operation, descriptor *operationDescriptor) *Error {
-	if t.actor.Role != apitypes.RoleAdministrator && (descriptor.role == "" || t.actor.Role != descriptor.role) {
-		return syntax.NewError(CodeForbidden, "type", "role %q may not execute %s", t.actor.Role, operation.Type)
+// checkUse authorizes an operation and checks its set of fields.
+func (descriptor *operationDescriptor) checkUse(actor Actor, operation *apitypes.Operation, featureLevel int) *Error {
+	if actor.Role != apitypes.RoleAdministrator && (descriptor.role == "" || actor.Role != descriptor.role) {
+		return syntax.NewError(CodeForbidden, "type", "role %q may not execute %s", actor.Role, operation.Type)
 	}
 	present := listPresentFields(operation)
 	if missing := descriptor.required &^ present; missing != 0 {
 		return syntax.NewError(CodeInvalid, missing.getFirstName(), "%s requires the field %q", operation.Type, missing.getFirstName())
 	}
-	accepted := t.getAcceptedFields(operation.Type, descriptor.required|descriptor.optional)
+	accepted := getAcceptedFields(operation.Type, descriptor.required|descriptor.optional, featureLevel)
 	if !descriptor.hasNoPreconditions {
 		accepted |= preconditionFields
 	}
@@ -122,10 +130,10 @@ func (t *transaction) checkOperation(operation *apitypes.Operation, descriptor *
 // executeOperation checks an operation, resolves its tenant and executes it.
 func (t *transaction) executeOperation(operation *apitypes.Operation) *Error {
 	descriptor, exists := operationDescriptors[operation.Type]
-	if !exists {
+	if !exists || descriptor.level > max(t.FeatureLevel(), Level3) { // An earlier release has logged it as an unknown type.
 		return syntax.NewError(CodeInvalid, "type", "unknown operation type %.256q", operation.Type)
 	}
-	if err := t.checkOperation(operation, &descriptor); err != nil {
+	if err := descriptor.checkUse(t.actor, operation, t.FeatureLevel()); err != nil {
 		return err
 	}
 	t.tenant = nil
@@ -139,8 +147,8 @@ func (t *transaction) executeOperation(operation *apitypes.Operation) *Error {
 	if err := descriptor.execute(t, operation); err != nil {
 		return err
 	}
-	if descriptor.validateFromLevel2 != nil { // It runs last, so both levels report other errors equally.
-		if err := t.ignoreAtLevel1(descriptor.validateFromLevel2(operation)); err != nil {
+	if t.checksInput() && level2Checks[operation.Type] != nil {
+		if err := level2Checks[operation.Type](operation); err != nil {
 			return err
 		}
 	}

@@ -54,7 +54,7 @@ func TestRejectionNamesOperationAndField(t *testing.T) {
 		{CodeStateConflict, "host", p1 + `type: migration_begin, host: h1`},
 		{CodeStateConflict, "name", p1 + `type: migration_complete`},
 		{CodePreconditionFailed, "expected_id", p1 + `type: port_delete, expected_id: 999`},
-		{CodePreconditionFailed, "expected_version", p1 + `type: port_regroup, expected_version: 0`},
+		{CodePreconditionFailed, "expected_version", p1 + `type: port_regroup, groups: [], expected_version: 0`},
 		{CodeInvalid, "rule.priority", rule + `priority: 0}`},
 		{CodeInvalid, "rule.priority", rule + `priority: 32768}`},
 		{CodeInvalid, "rule.protocol", rule + `priority: 1, protocol: sctp}`},

@@ -77,7 +77,7 @@ func isLargeTransaction(actor Actor, operations []apitypes.Operation, countRules
 
 // IsPreparable reports whether a replica will try to execute the transaction on a fork.
 func (s *State) IsPreparable(actor Actor, operations []apitypes.Operation) bool {
-	return s.HasLevel(Level2) && isLargeTransaction(actor, operations, s.CountRules) &&
+	return isLargeTransaction(actor, operations, s.CountRules) &&
 		s.findOnlyTenant(&Command{Actor: actor, Operations: operations}) != nil
 }
 
@@ -96,9 +96,7 @@ func (s *State) CountRules(actor Actor, tenantName, networkName string) int {
 // call of Apply. If it accepts the transaction, it returns the Change that Apply will complete with the version and the spans.
 func (s *State) Prepare(command *Command) *Change {
 	command.preparation = nil
-	if !s.HasLevel(Level2) {
-		return nil
-	}
+
 	previousSize := s.getTotalTableSize()
 	t := s.beginTransaction(command)
 	t.version = pendingVersion

@@ -130,13 +130,13 @@ func TestDecodersRefuseUnknownFormats(t *testing.T) {
 	_, err = DecodeSnapshot(bytes.NewReader(encodeSnapshot(t, f.Snapshot())))
 	require.ErrorContains(t, err, "feature level")
 
-	command, err := f.newCommand("key", regroupPort).Encode(MaxFeatureLevel)
+	command, err := newFixture(t).newCommand("key", regroupPort).Encode(MaxFeatureLevel)
 	require.NoError(t, err)
 	_, err = DecodeCommand(bytes.Replace(command, []byte("groups"), []byte("labels"), 1))
 	require.ErrorContains(t, err, "labels")
 	command[0]++
 	_, err = DecodeCommand(command)
-	require.ErrorContains(t, err, "format version 4, expected 1 to 3")
+	require.ErrorContains(t, err, "format version 5, expected 1 to 4")
 }
 
 func FuzzApplyCommand(f *testing.F) {

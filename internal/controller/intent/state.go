@@ -75,6 +75,7 @@ type State struct {
 	level1Keys   idempotency.Level1Store
 	hashChain    HashChain
 	work         Work
+	countedCost  int // Of all transactions that this State has applied. Only differences are results of Apply.
 	sessions     *idempotency.SessionStore
 	reservedIDs  btree.Map[uint64, idRange] // By tenant id.
 

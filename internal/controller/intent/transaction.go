@@ -60,6 +60,8 @@ type transaction struct {
 	writes              []recordWrite // The undo log.
 	previousReservedIDs map[uint64]idRange
 
+	executionCost int // Set by execute.
+
 	operationIndex int
 	tenant         *tenantIndex // Of the current operation; nil if it has none.
 
@@ -134,6 +136,12 @@ func (s *State) beginTransaction(command *Command) *transaction {
 func (t *transaction) release() { *t = transaction{} }
 
 func (t *transaction) execute() *Error {
+	rejection := t.executeAndCheck()
+	t.executionCost = t.countExecutionCost()
+	return rejection
+}
+
+func (t *transaction) executeAndCheck() *Error {
 	actor, err := t.resolveActor(t.command.Actor)
 	if err != nil {
 		return err
@@ -267,8 +275,8 @@ func (t *transaction) publishVersion() *Change {
 	}
 	t.updateTenants(t.writtenTenantIDs, func(tenant *Tenant) { tenant.Version = t.version })
 	t.updateTenants(collection.SortUnique(t.notifiedTenantIDs), func(tenant *Tenant) { tenant.NotifiedVersion = t.zeroAtLevel1(t.version) })
+	t.countedCost += t.countCommitCost()
 	t.updateSpans()
-
 	slices.SortFunc(t.networkChanges, func(a, b NetworkChange) int { return cmp.Compare(a.NetworkID, b.NetworkID) })
 	affectedNetworkIDs := t.buffers.affectedNetworkIDs[:0]
 	for index := range t.networkChanges {

@@ -12,7 +12,30 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// These checks reject well-formed input that cannot work, or that means more than it states. Level 1 accepts it.
+// These checks reject well-formed input that cannot work, or that means more than it states. They are results of Apply only for
+// the entries of feature levels 2 and 3. Level 1 accepts such input, and from level 4 the proposer refuses it (proposal_checks.go).
+
+// level2Checks run after their operation, so that levels 1 and 2 report other errors equally.
+var level2Checks = map[string]func(*apitypes.Operation) *Error{
+	apitypes.OperationPortRegroup: validateGroupsPresent,
+	apitypes.OperationRulePut:     validatePortBounds,
+	apitypes.OperationHostCreate:  validateTunnel,
+	apitypes.OperationHostEnroll:  validateTunnel,
+	apitypes.OperationHostUpdate:  validateTunnel,
+}
+
+// checksInput reports whether the checks of this file apply. An entry of format 3 can follow the raise to Level4.
+func (t *transaction) checksInput() bool {
+	return t.HasLevel(Level2) && t.command.loggedFormatVersion < Level4
+}
+
+// filterInputError drops the result of one of these checks unless they apply.
+func (t *transaction) filterInputError(rejection *Error) *Error {
+	if !t.checksInput() {
+		return nil
+	}
+	return rejection
+}
 
 const minTunnelMTU = 68 // RFC 791.
 

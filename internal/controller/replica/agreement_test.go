@@ -24,7 +24,7 @@ func (c *cluster) applyOnOneReplica(index int, operation client.Operation) {
 }
 
 func TestReplicaThatDiffersFromMajorityStopsAndRejoins(t *testing.T) {
-	for _, level := range []int{intent.Level1, intent.Level2} {
+	for _, level := range []int{intent.Level3, intent.Level4} {
 		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 3, intent.NewStateAtLevel(level))

@@ -21,7 +21,7 @@ func (m *machineMonitor) commitAttributes(ctx context.Context, switches []reconc
 	var operations []client.Operation
 	m.replica.ReadLocal(func(state *intent.State) {
 		for _, reported := range switches {
-			if !state.HasLevel(intent.Level2) || len(operations) == maxAttributeUpdateCount {
+			if len(operations) == maxAttributeUpdateCount {
 				return
 			}
 			if operation, isNeeded := buildAttributeUpdate(state, reported); isNeeded && !m.hasCompetingProcess(reported) {

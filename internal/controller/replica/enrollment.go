@@ -44,6 +44,6 @@ func (r *Replica) GetMinTableVersion(ctx context.Context, host, previous *intent
 	if isRecorded {
 		return installation.Version
 	}
-	// The enrollment's version exceeds every acknowledgment that the replicas have forgotten. Level1 stores it only in host.Version.
+	// The enrollment's version exceeds every acknowledgment that the replicas have forgotten. Feature level 1 stored it only in host.Version.
 	return cmp.Or(host.EnrolledVersion, host.Version)
 }

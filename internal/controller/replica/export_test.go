@@ -39,3 +39,6 @@ func (r *Replica) ApplyLocally(command *intent.Command) error {
 	return err
 }
 func (r *Replica) Reconciler() *reconciler.Reconciler { return r.reconciler }
+
+// SetMaxFeatureLevel makes the replica report the level of another release. It must precede Run.
+func (r *Replica) SetMaxFeatureLevel(level int) { r.maxFeatureLevel = level }

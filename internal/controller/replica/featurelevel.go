@@ -4,25 +4,79 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"time"
 
+	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/wallclock"
 )
 
-func handleFeatureLevelCall(context.Context, string, []byte) ([]byte, error) {
-	return []byte(strconv.Itoa(intent.MaxFeatureLevel)), nil
+const (
+	raiseCheckInterval   = 100 * time.Millisecond
+	raiseTimeout         = 40 * time.Second
+	raiseWarningInterval = 10 * time.Second
+)
+
+var errReplayOnly = fmt.Errorf("%w: the data of an earlier release is raised to feature level %d once every replica runs this release: "+
+	"start or remove the others", consensus.ErrRefused, intent.MinFeatureLevel)
+
+func (r *Replica) handleFeatureLevelCall(context.Context, string, []byte) ([]byte, error) {
+	return []byte(strconv.Itoa(r.maxFeatureLevel)), nil
 }
 
-// encodeCommand returns command in the log format of the committed feature level, or an intent.Error if it needs a
-// higher level. The local level may be stale, but is never too high, so only a refusal needs a current state.
+// encodeCommand returns command in the log format of the committed feature level, or the intent.Error of its refusal. The
+// level of a loaded state may be stale, but is never too high, so only a refusal for the level needs a current state.
 func (r *Replica) encodeCommand(ctx context.Context, command *intent.Command) ([]byte, error) {
-	if encoded, err := command.Encode(r.getLocalFeatureLevel()); err == nil {
-		return encoded, nil
-	}
-	if err := r.node.WaitCurrent(ctx); err != nil {
-		return nil, err
+	if r.Version() == 0 || command.NeedsHigherLevel(r.getLocalFeatureLevel()) {
+		if err := r.node.WaitCurrent(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return command.Encode(r.getLocalFeatureLevel())
+}
+
+// waitForRaise returns nil once the state is not replay-only.
+func (r *Replica) waitForRaise(ctx context.Context) error {
+	for {
+		r.mutex.RLock()
+		isReplayOnly, version := r.state.IsReplayOnly(), r.state.Version()
+		r.mutex.RUnlock()
+		if !isReplayOnly {
+			return nil
+		}
+		if r.WaitForVersion(ctx, version+1) != nil {
+			return errReplayOnly
+		}
+	}
+}
+
+// raiseReplayOnlyState makes the leader raise the data of an earlier release to intent.MinFeatureLevel, once every replica runs this one.
+func (r *Replica) raiseReplayOnlyState(ctx context.Context) {
+	lastWarningTime := time.Now()
+	for ticks := time.Tick(raiseCheckInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if r.node.WaitCurrent(ctx) != nil {
+			continue
+		}
+		if r.getLocalFeatureLevel() >= intent.MinFeatureLevel {
+			return
+		}
+		err := r.checkReplicasSupportLevel(ctx, intent.MaxFeatureLevel)
+		if err == nil && r.isLeader() {
+			proposalCtx, cancel := context.WithTimeout(ctx, raiseTimeout)
+			_, err = proposeEntry[uint64](proposalCtx, r, new(intent.NewRaiseCommand(wallclock.Now())))
+			cancel()
+		}
+		if err != nil && time.Since(lastWarningTime) > raiseWarningInterval {
+			r.config.Logger.Warn(errReplayOnly.Error(), "error", err)
+			lastWarningTime = time.Now()
+		}
+	}
 }
 
 func (r *Replica) getLocalFeatureLevel() (featureLevel int) {
@@ -48,7 +102,7 @@ func (r *Replica) CheckFeatureLevel(ctx context.Context, level int) error {
 	return refusal
 }
 
-func (r *Replica) checkNodesSupportLevel(ctx context.Context, level int) error {
+func (r *Replica) checkReplicasSupportLevel(ctx context.Context, level int) error {
 	for _, member := range r.node.GetMembers() {
 		supported, err := r.fetchFeatureLevel(ctx, member.Name)
 		if err != nil {
@@ -57,6 +111,13 @@ func (r *Replica) checkNodesSupportLevel(ctx context.Context, level int) error {
 		if supported < level {
 			return newFeatureLevelError("feature_level=%d, but replica %q supports at most %d", level, member.Name, supported)
 		}
+	}
+	return nil
+}
+
+func (r *Replica) checkNodesSupportLevel(ctx context.Context, level int) error {
+	if err := r.checkReplicasSupportLevel(ctx, level); err != nil {
+		return err
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
@@ -71,7 +132,7 @@ func (r *Replica) checkNodesSupportLevel(ctx context.Context, level int) error {
 
 func (r *Replica) fetchFeatureLevel(ctx context.Context, replicaName string) (int, error) {
 	if replicaName == r.transport.Name() {
-		return intent.MaxFeatureLevel, nil
+		return r.maxFeatureLevel, nil
 	}
 	ctx, cancel := r.transport.WithCallTimeout(ctx, CallTimeout)
 	defer cancel()

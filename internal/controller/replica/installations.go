@@ -36,14 +36,14 @@ func (s targetSource) CommitInstallation(ctx context.Context, host pki.Identity,
 }
 
 // listUnrecordedInstallations covers the switches that were admitted without CommitInstallation: a host's
-// first one, and those admitted below Level3 or by a stale state.
+// first one, and those admitted by a stale state.
 func (m *machineMonitor) listUnrecordedInstallations(switches []reconciler.SwitchAttributes) map[uint64]intent.Installation {
 	installations := map[uint64]intent.Installation{}
 	m.replica.ReadLocal(func(state *intent.State) {
 		for _, reported := range switches {
 			recorded, isRecorded := state.GetInstallation(reported.HostID)
 			isNew := reported.Installation.Version > recorded.Version && (!isRecorded || reported.Installation.ID != recorded.ID)
-			if isNew && state.HasLevel(intent.Level3) && state.IsRegistered(reported.Machine) {
+			if isNew && state.IsRegistered(reported.Machine) {
 				installations[reported.HostID] = reported.Installation
 			}
 		}

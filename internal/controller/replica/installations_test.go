@@ -35,35 +35,29 @@ func (c *cluster) enrollHost() (minTableVersion uint64) {
 
 func TestSpareThatEnrolledAtLevel1OutdatesTheFormerTable(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level1))
-	formerVersion := c.commit(listTopology()...)
-	c.enrollHost()
-	c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level3})
+	const formerVersion uint64 = 1
+	c := startCluster(t, 1, buildStateAtLevel(t, intent.Level1, listTopology(), []client.Operation{{Type: client.OperationHostEnroll, Name: "h2"}}))
 	require.Greater(t, c.enrollHost(), formerVersion)
 }
 
-func TestInstallationIsRecordedAfterTheRaiseWithoutANewStream(t *testing.T) {
+func TestInstallationIsRecordedAtTheFirstStreamAfterTheRaise(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level2))
-	c.commit(listTopology()...)
+	c := startCluster(t, 1, buildStateAtLevel(t, intent.Level2, listTopology()))
 	s := c.startInstallation(1, 1, 0)
 	stopAcknowledgments := acknowledgeDeltas(t, s)
-	version := c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level3})
 	testutil.WaitUntil(t, "the installation is recorded", func() (isRecorded bool) {
 		c.replicas[0].ReadLocal(func(state *intent.State) { _, isRecorded = state.GetInstallation(state.FindHost("h2").ID) })
 		return isRecorded
 	})
 	stopAcknowledgments()
-	require.LessOrEqual(t, c.enrollAfterRestart(), version)
+	require.LessOrEqual(t, c.enrollAfterRestart(), s.Table.Version())
 }
 
-func TestKnownBugThirdEnrollmentDiscardsTableBelowLevel3(t *testing.T) {
+func TestKnownBugThirdEnrollmentDiscardsTableOfLevel2(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level2))
-	c.commit(listTopology()...)
-	s := c.startInstallation(1, 1, 0)
-	s.Close()
-	testutil.ExpectKnownBug(t, "enrollment-discards-current-table", c.enrollAfterRestart() <= s.Table.Version())
+	const tableVersion = 1
+	c := startCluster(t, 1, buildStateAtLevel(t, intent.Level2, listTopology()))
+	testutil.ExpectKnownBug(t, "enrollment-discards-current-table", c.enrollAfterRestart() <= tableVersion)
 }
 
 func TestRestartedReplicaOutdatesTheTableOfARejectedFormerMachine(t *testing.T) {
@@ -106,9 +100,8 @@ func TestKnownBugFirstDeltaAfterAnEnrollmentAwaitsCommits(t *testing.T) {
 	testutil.ExpectKnownBug(t, "slow-commits-delay-enrolled-switch", c.startInstallation(1, 1, 0).Table.Version() == version)
 }
 
-func TestEnrollmentAtLevel1AfterARestartOutdatesTheFormerTable(t *testing.T) {
+func TestEnrollmentAfterARestartOutdatesTheFormerTableOfLevel1(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level1))
-	formerVersion := c.commit(listTopology()...)
-	require.Greater(t, c.enrollAfterRestart(), formerVersion)
+	const formerVersion uint64 = 1
+	require.Greater(t, startCluster(t, 1, buildStateAtLevel(t, intent.Level1, listTopology())).enrollAfterRestart(), formerVersion)
 }

@@ -29,8 +29,8 @@ type machineMonitor struct {
 	published atomic.Pointer[MachineFaultList]
 	signal    chan struct{}
 	// graceEndTime is when every running switch has had the time to dial.
-	graceEndTime atomic.Pointer[time.Time]
-	featureLevel int // Of the last observed state. Replica.mutex guards it.
+	graceEndTime  atomic.Pointer[time.Time]
+	wasReplayOnly bool // Of the last observed state. Replica.mutex guards it.
 
 	mutex sync.Mutex // Guards the reports that are not committed yet. It precedes Replica.mutex.
 	// faults holds the latest report of each kind about each machine.
@@ -74,8 +74,8 @@ func newMachineMonitor(r *Replica) *machineMonitor {
 
 // observeState publishes the state's machine faults. The caller holds Replica.mutex exclusively.
 func (m *machineMonitor) observeState() {
-	if level := m.replica.state.FeatureLevel(); level != m.featureLevel { // Level 1 refuses unregistered machines.
-		m.featureLevel = level
+	if m.replica.state.IsReplayOnly() || m.wasReplayOnly { // No switch was admitted.
+		m.wasReplayOnly = m.replica.state.IsReplayOnly()
 		m.restartGracePeriod()
 	}
 	previous, faults := m.published.Load(), m.replica.state.ListMachineFaults()
@@ -116,7 +116,7 @@ func (r *Replica) CommitMachineFaults(ctx context.Context, faults []intent.Machi
 	for ticks := time.Tick(machineCheckInterval); ; {
 		list, isIncomplete := m.published.Load(), false
 		m.replica.ReadLocal(func(state *intent.State) {
-			isIncomplete = state.HasLevel(intent.Level2) && slices.ContainsFunc(faults, state.AcceptsMachineFault)
+			isIncomplete = slices.ContainsFunc(faults, state.AcceptsMachineFault)
 		})
 		if !isIncomplete {
 			return nil
@@ -158,17 +158,17 @@ func (m *machineMonitor) run(ctx context.Context) {
 	}
 }
 
-// collectReports returns the reports that the state lacks, and deletes the others. Feature level 1 can commit none.
+// collectReports returns the reports that the state lacks, and deletes the others.
 func (m *machineMonitor) collectReports() intent.Observation {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.replica.ReadLocal(func(state *intent.State) {
 		maps.DeleteFunc(m.faults, func(_ machineFaultKey, fault intent.MachineFault) bool {
-			return !state.HasLevel(intent.Level2) || !state.AcceptsMachineFault(fault)
+			return !state.AcceptsMachineFault(fault)
 		})
 		hosts := state.CaptureHosts()
 		maps.DeleteFunc(m.takeovers, func(hostID, processID uint64) bool {
-			return !state.HasLevel(intent.Level2) || state.GetHostByID(hostID) == nil || hosts.IsTakeover(hostID, processID)
+			return state.GetHostByID(hostID) == nil || hosts.IsTakeover(hostID, processID)
 		})
 	})
 	return intent.Observation{MachineFaults: slices.Collect(maps.Values(m.faults)), Takeovers: maps.Clone(m.takeovers)}

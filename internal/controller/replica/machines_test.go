@@ -216,24 +216,24 @@ func TestMachineAtAWrongAddressIsAwaitedOnlyOnceAnotherAcknowledgesForIt(t *test
 	c.waitForPending(version)
 }
 
-func TestRaisingTheLevelCommitsAttributesAndRefusesOldSwitches(t *testing.T) {
+func TestRaisedClusterCommitsAttributesAndRefusesOldSwitches(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level1))
+	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level3))
 	c.commit(listTopology()...)
-	setLevel1 := func(hello *protocol.Hello) { hello.FeatureLevel = intent.Level1 }
+	setLevel3 := func(hello *protocol.Hello) { hello.FeatureLevel = intent.Level3 }
 	old, upgraded := c.newSwitch("h0"), c.newSwitch("h1")
-	old.Connect(c.members[0].SwitchAddress, setLevel1)
+	old.Connect(c.members[0].SwitchAddress, setLevel3)
 	old.Synchronize(1)
 	old.Close()
 	upgraded.Connect(c.members[0].SwitchAddress, func(hello *protocol.Hello) { hello.HasPrivilegedTunnelPort = true })
 	stopUpgraded := acknowledgeDeltas(t, upgraded)
 
-	c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level2})
+	c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level4})
 	c.waitForHost("h1", "has the attribute", func(status client.HostStatus) bool { return status.PrivilegedTunnelPort })
 	summary, err := c.replicas[0].SummarizeHosts(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{"h0", "h2", "h3"}, summary.WithoutPrivilegedTunnelPort)
-	c.requireRefusal(old, "upgrade fabric-switch", setLevel1)
+	c.requireRefusal(old, "upgrade fabric-switch", setLevel3)
 	c.waitForReason("h0", "rejected")
 
 	stopUpgraded()

@@ -79,8 +79,7 @@ func newPreparer(r *Replica) *preparer {
 // the final answer to command, which has had no effect.
 func (p *preparer) prepareProposal(ctx context.Context, command *intent.Command, encoded []byte) error {
 	transactions := command.ListLargeTransactions(p.countRules)
-	isSmall := len(transactions) == 0 && intent.GetUncompressedSize(encoded) <= maxDecodeAheadSize
-	if isSmall || p.getLocalFeatureLevel() < intent.Level2 {
+	if len(transactions) == 0 && intent.GetUncompressedSize(encoded) <= maxDecodeAheadSize {
 		return nil
 	}
 	for range maxPreparationAttempts {

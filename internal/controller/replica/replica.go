@@ -61,6 +61,8 @@ type Replica struct {
 	machines     *machineMonitor
 	preparer     *preparer
 
+	// maxFeatureLevel is the level that the replica reports to the others.
+	maxFeatureLevel       int
 	hasFormerSwitchDialed atomic.Bool
 	// earlyMachines maps a host id to the intent.Machine that dialed before the state was loaded.
 	earlyMachines sync.Map
@@ -79,10 +81,11 @@ type Replica struct {
 // Open locks the data directory. The replica answers nothing before Run.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{
-		config:         config,
-		commitProofs:   newCommitProofCodec(config.Authority),
-		state:          intent.NewState(),
-		versionChanged: make(chan struct{}),
+		config:          config,
+		commitProofs:    newCommitProofCodec(config.Authority),
+		state:           intent.NewState(),
+		maxFeatureLevel: intent.MaxFeatureLevel,
+		versionChanged:  make(chan struct{}),
 	}
 	r.compiler = compiler.New(r.state)
 	r.transport = transport.New(transport.Config{
@@ -107,7 +110,7 @@ func Open(config Config) (*Replica, error) {
 	})
 	r.publisher = publisher{r}
 	r.transport.HandleTransfer(transport.KindDiagnostics, r.handleForwardedQuery)
-	r.transport.HandleCall(transport.KindFeatureLevel, handleFeatureLevelCall)
+	r.transport.HandleCall(transport.KindFeatureLevel, r.handleFeatureLevelCall)
 
 	nodeConfig := config.Consensus
 	nodeConfig.Transport, nodeConfig.StateMachine = r.transport, stateMachine{r}
@@ -151,6 +154,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	switchListener := &startupListener{Listener: r.config.SwitchListener, startupDone: r.node.StartupDone()}
 	services.Go(func() { r.reconciler.Serve(serviceCtx, switchListener) })
 	services.Go(func() { r.runMaintenance(serviceCtx) })
+	services.Go(func() { r.raiseReplayOnlyState(serviceCtx) })
 	services.Go(func() { r.agreement.Run(serviceCtx) })
 	services.Go(func() { r.machines.run(serviceCtx) })
 	return group.Wait()

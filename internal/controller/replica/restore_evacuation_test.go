@@ -93,7 +93,7 @@ func TestHostChangesDuringAHoldKeepTheVersionMarkOfASpare(t *testing.T) {
 				spareVersion, backupVersion := restored.Version()-1, restored.Version()
 				restored.AdvanceForRestore(time.Now())
 				c := startCluster(t, 1, restored)
-				c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level3})
+
 				expected := spareVersion
 				for _, change := range changes {
 					c.commit(change)

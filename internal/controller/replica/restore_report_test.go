@@ -144,10 +144,12 @@ func TestMachineThatEnrollsDuringTheHoldKeepsItsIDAndAwaitsTheRestore(t *testing
 
 func TestRaisingTheLevelGivesRefusedMachinesTimeToDial(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level1))
+	c := startUnfinishedUpgrade(t, intent.NewStateAtLevel(intent.Level1))
+	c.stops[0]()
 	expected := time.Now().Add(replica.DialGracePeriod)
-	c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level2})
-	require.False(t, c.replicas[0].GetGraceEndTime().Before(expected))
+	c.startReplica(0)
+	require.NoError(t, c.replicas[1].WaitForVersion(t.Context(), 1))
+	require.False(t, c.replicas[1].GetGraceEndTime().Before(expected))
 }
 
 func TestMachineThatAPortHasLeftIsAwaited(t *testing.T) {

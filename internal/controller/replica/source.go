@@ -24,6 +24,9 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	if s.state.IsReplayOnly() {
+		return errReplayOnly
+	}
 	var enrolledVersion uint64
 	var hasEnrolledAgain bool
 	installation, _ := s.state.GetInstallation(hostID)
@@ -59,7 +62,12 @@ func (s targetSource) HasUnfencedHost(tunnelAddress netip.AddrPort) bool {
 	return host != nil && !host.Fenced
 }
 
-func (s targetSource) WaitCurrent(ctx context.Context) error { return s.node.WaitReady(ctx) }
+func (s targetSource) WaitCurrent(ctx context.Context) error {
+	if err := s.node.WaitReady(ctx); err != nil {
+		return err
+	}
+	return s.waitForRaise(ctx)
+}
 
 func (s targetSource) GetConfirmedTime() time.Time { return s.node.GetConfirmedTime() }
 

@@ -51,6 +51,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	m.machines.observeState()
 	if level := m.state.FeatureLevel(); level != previousLevel {
 		m.reconciler.CheckFeatureLevel(level)
+		entry.NeedsSnapshot = true // A later release may be unable to replay the entries of the former level.
 	}
 	if m.state.Version() != previousVersion {
 		m.announceVersion(lastPosition)

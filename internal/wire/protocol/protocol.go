@@ -30,7 +30,7 @@ const (
 	// Version is the format version of the stream.
 	Version = 1
 	// FeatureLevel is the highest feature level whose entries a switch of this release can install.
-	FeatureLevel = 3
+	FeatureLevel = 4
 	// MaxMessageSize is the largest message, in bytes, that either side accepts.
 	MaxMessageSize = 128 << 20
 	// StalenessLimit is how long a switch stays with a replica after that replica's last known

@@ -28,6 +28,8 @@ const (
 	sessionBaseSize   = 384
 	outcomeSize       = 16
 	rejectionBaseSize = 96
+	// From feature level 4, the size of a rejection that Apply decides. It holds a truncated message and a name.
+	fixedRejectionSize = 1024
 )
 
 // An Outcome is the result of one transaction of a batch. Exactly one field is set.
@@ -47,6 +49,29 @@ type Session struct {
 	size int
 }
 
+// SetOutcomes replaces the outcomes. The size of s then follows from their text.
+func (s *Session) SetOutcomes(outcomes []Outcome) { s.Outcomes, s.size = outcomes, 0 }
+
+// FixSize makes the size of s independent of the text of each rejection that is not logged, and truncates those.
+func (s *Session) FixSize(isLogged func(index int) bool) {
+	s.size = sessionBaseSize + outcomeSize*len(s.Outcomes)
+	for index, outcome := range s.Outcomes {
+		if outcome.Rejection == nil || isLogged(index) {
+			s.size += getRejectionSize(outcome.Rejection)
+		} else {
+			TruncateMessage(outcome.Rejection)
+			s.size += fixedRejectionSize
+		}
+	}
+}
+
+func getRejectionSize(e *syntax.Error) int {
+	if e == nil {
+		return 0
+	}
+	return rejectionBaseSize + len(e.Message) + len(e.Field) + len(e.ConflictsWith)
+}
+
 func (s *Session) getSize() int {
 	if s.size != 0 {
 		return s.size
@@ -57,9 +82,7 @@ func (s *Session) getSize() int {
 func (s *Session) getTextSize() int {
 	size := sessionBaseSize + outcomeSize*len(s.Outcomes)
 	for _, outcome := range s.Outcomes {
-		if e := outcome.Rejection; e != nil {
-			size += rejectionBaseSize + len(e.Message) + len(e.Field) + len(e.ConflictsWith)
-		}
+		size += getRejectionSize(outcome.Rejection)
 	}
 	return size
 }

@@ -29,6 +29,8 @@ const (
 	// A key weighs 1, which is about bytesPerKeyWeight bytes. A rejection weighs more.
 	bytesPerKeyWeight  = 96
 	minRejectionWeight = 2
+	// fixedRejectionWeight holds a message of maxStoredMessageSize and the name of a conflicting rule.
+	fixedRejectionWeight = 10
 	// From feature level 3, while all rejections exceed MaxRejectionWeight, an owner above an equal share stores no further one.
 	// The share is bounded, because owners that arrive one after another would otherwise add a multiple of the limit.
 	minRejectionShareCount  = 256
@@ -61,6 +63,14 @@ type Record struct {
 
 // GetWeight implements the constraint of collection.WeightedQueue.
 func (r Record) GetWeight() int { return 1 + int(r.rejectionWeight) }
+
+// SetRejection stores a copy of rejection. With hasFixedWeight, as from feature level 4, its text has no effect on the store.
+func (r *Result) SetRejection(rejection syntax.Error, hasFixedWeight bool) {
+	r.Rejection = &rejection
+	if hasFixedWeight {
+		r.rejectionWeight = fixedRejectionWeight
+	}
+}
 
 // Replay answers a request that has the key of r.
 func (r *Result) Replay(bodyHash uint64) (version uint64, rejection *syntax.Error) {

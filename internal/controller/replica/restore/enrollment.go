@@ -16,7 +16,7 @@ func (r *Reporter) PrepareEnrollment(ctx context.Context, request *client.Enroll
 	var fault intent.MachineFault
 	var isRequired, isForgotten bool
 	r.replica.ReadLocal(func(state *intent.State) {
-		isRequired = state.IsRestoreHeld() && state.HasLevel(intent.Level3) &&
+		isRequired = state.IsRestoreHeld() &&
 			!slices.ContainsFunc(listMachines(state), func(machine namedMachine) bool {
 				return machine.name == request.Name && (machine.isUnregistered || r.tracker.IsHostConnected(machine.HostID))
 			})

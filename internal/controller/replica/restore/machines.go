@@ -30,7 +30,7 @@ func (r *Reporter) listUndialedMachines(machines []namedMachine, tables []hostTa
 	delete(installedVersions, intent.Machine{}) // An absent PreviousBinding.
 	r.replica.ReadLocal(func(state *intent.State) {
 		for machine, installedVersion := range installedVersions {
-			if !state.IsRestoreHeld() || !state.HasLevel(intent.Level2) || len(state.ListMachineFaults())+len(faults) >= maxMachineFaultCount {
+			if !state.IsRestoreHeld() || len(state.ListMachineFaults())+len(faults) >= maxMachineFaultCount {
 				return
 			}
 			fault := intent.MachineFault{

@@ -172,7 +172,7 @@ func (r *Reporter) recordAffectedHosts(ctx context.Context, report *client.Resto
 	r.replica.ReadLocal(func(state *intent.State) {
 		for i, machine := range machines {
 			switch {
-			case !state.IsRestoreHeld() || !state.HasLevel(intent.Level3):
+			case !state.IsRestoreHeld():
 			case report.Hosts[i].InstalledVersion == 0:
 				report.Hosts[i].BlocksRelease = report.Hosts[i].BlocksRelease || state.IsAffectedByRestore(machine.HostID)
 			case sourceIDs[machine.HostID] && !state.IsAffectedByRestore(machine.HostID):

@@ -3,6 +3,7 @@ package schedule
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -11,15 +12,12 @@ import (
 )
 
 // targetFeatureLevel is the level that the upgrade enables.
-const targetFeatureLevel = 3
+const targetFeatureLevel = 4
 
 // An upgrade is the state of upgradeCluster.
 type upgrade struct {
 	*run
 	connections []*connection
-	// limitedPort is an operation that sets a field of feature level 2.
-	limitedPort         client.Operation
-	releaseFeatureLevel int
 }
 
 // upgradeCluster replaces the release's programs node by node as docs/operations.md says, and raises the
@@ -65,15 +63,7 @@ func (u *upgrade) startTraffic() {
 		port := client.Port{Name: m.Name, Network: "main", Host: m.HostName}
 		_, err := u.commitOperations(client.Operation{Type: client.OperationPortCreate, Tenant: markerTenant, Port: &port})
 		u.requireSuccess(err)
-		u.limitedPort = client.Operation{
-			Type: client.OperationPortUpdate, Tenant: markerTenant, Name: port.Name, Limits: &client.PortLimits{PacketsPerSecond: 100000},
-		}
 	}
-	u.waitUntil(checkConvergence, func(ctx context.Context) error {
-		status, err := u.listMembers()[0].Client.GetStatus(ctx)
-		u.releaseFeatureLevel = status.FeatureLevel
-		return err
-	})
 	u.connections = u.openConnections()
 }
 
@@ -93,13 +83,11 @@ func (u *upgrade) restartNode(n *node) {
 	u.waitUntil(checkConvergence, n.server.CheckReady)
 }
 
-// checkRefusals sends a new field and the raise to every replica, while some node still runs the release.
+// checkRefusals sends the raise to every replica, while some node still runs the release.
 func (u *upgrade) checkRefusals() {
 	u.waitForHostsConnected()
 	for _, member := range u.listMembers() {
-		if u.releaseFeatureLevel < 2 {
-			u.checkRefusal(member, u.limitedPort, "limits")
-		}
+
 		u.checkRefusal(member, client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: targetFeatureLevel}, "level")
 	}
 }
@@ -142,8 +130,11 @@ func (u *upgrade) raiseFeatureLevel() {
 			return err
 		})
 	})
-	u.waitUntil(checkFeatureGate, func(context.Context) error {
-		_, err := u.commitOperations(u.limitedPort)
+	u.waitUntil(checkFeatureGate, func(ctx context.Context) error {
+		status, err := u.listMembers()[0].Client.GetStatus(ctx)
+		if err == nil && status.FeatureLevel != targetFeatureLevel {
+			return fmt.Errorf("feature level %d, expected %d", status.FeatureLevel, targetFeatureLevel)
+		}
 		return err
 	})
 }
