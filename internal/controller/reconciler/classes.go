@@ -8,31 +8,62 @@ import (
 	"norvale.example/fabric/internal/controller/updatelog"
 )
 
-// A deltaClass is the scheduling class of a change. It follows from the recent load of the change's network. A wide or
-// frequently changed network yields to the others, and loses least by it, because its waiting updates coalesce.
+// A deltaClass is the scheduling class of a change. It follows from the change's cost: the hosts that it affects, plus the recent
+// load of its network. A wide or frequently changed network yields to the others, and loses least by it, because its waiting
+// updates coalesce.
 type deltaClass = updatelog.Priority
 
 const (
 	classQuiet deltaClass = iota
 	classBusy
 	classWide
-	// classPaced replaces classWide for a tenant's expensive change, whose deltas would saturate what the switches share.
+	classWider
+	classWidest
+	// classPaced replaces the wide classes for a tenant's expensive change, whose deltas would saturate what the switches share.
 	classPaced
 	classCount
 )
 
+// deltaClasses has the highest cost of each class, and how long its deltas yield to those of classQuiet.
+var deltaClasses = [classCount]struct {
+	maxCost  float64
+	deferral time.Duration
+}{
+	classQuiet:  {150, 0},
+	classBusy:   {600, 3 * time.Millisecond},
+	classWide:   {2400, 10 * time.Millisecond},
+	classWider:  {9600, 80 * time.Millisecond},
+	classWidest: {math.Inf(1), 200 * time.Millisecond},
+	classPaced:  {deferral: 750 * time.Millisecond},
+}
+
 const (
-	// A network's load is the number of hosts that it has affected, decayed by a factor of e in loadTimeConstant.
+	// A network's load decays by a factor of e in loadTimeConstant.
 	loadTimeConstant = time.Second
-	busyLoad         = 150
-	wideLoad         = 1000
+	// An affected host adds only a fraction to the load, because a host has one delta in flight however many changes await it.
+	hostsPerLoadUnit = 32
 	// Sending bytesPerLoadUnit costs about as much as one more host.
 	bytesPerLoadUnit = 16 << 10
 )
 
-// classDeferrals is how long the deltas of each class yield to those of classQuiet.
-var classDeferrals = [classCount]time.Duration{
-	classBusy: 10 * time.Millisecond, classWide: 10 * time.Millisecond, classPaced: 750 * time.Millisecond,
+// A changeCost is the cost of one change to all replicas.
+type changeCost struct {
+	networkID            uint64 // Of the network with the most affected hosts.
+	hostCount, byteCount int
+	isPaced              bool
+}
+
+func measureChange(change *updatelog.Change) changeCost {
+	cost, maxHostCount := changeCost{isPaced: change.IsPaced}, 0
+	for index := range change.Networks {
+		network := &change.Networks[index]
+		hostCount := network.CountAffectedHosts()
+		if hostCount > maxHostCount {
+			cost.networkID, maxHostCount = network.NetworkID, hostCount
+		}
+		cost.hostCount, cost.byteCount = cost.hostCount+hostCount, cost.byteCount+network.GetFanOutSize()
+	}
+	return cost
 }
 
 // A loadTable holds the load of each network, by id.
@@ -43,39 +74,19 @@ type load struct {
 	updateTime time.Time
 }
 
-// classifyChange counts change toward the load of the network in which it affects the most hosts.
-func (t loadTable) classifyChange(change *updatelog.Change, now time.Time) deltaClass {
-	var networkID uint64
-	var maxHostCount, hostCount, byteCount int
-	for index := range change.Networks {
-		network := &change.Networks[index]
-		count := network.CountAffectedHosts()
-		if count > maxHostCount {
-			networkID, maxHostCount = network.NetworkID, count
-		}
-		hostCount, byteCount = hostCount+count, byteCount+network.GetFanOutSize()
+// addChange returns the class of a change.
+func (t loadTable) addChange(cost changeCost, now time.Time) (class deltaClass) {
+	previous := t[cost.networkID]
+	decay := math.Exp(-now.Sub(previous.updateTime).Seconds() / loadTimeConstant.Seconds())
+	current := load{previous.value*decay + float64(cost.hostCount)/hostsPerLoadUnit + float64(cost.byteCount)/bytesPerLoadUnit, now}
+	t[cost.networkID] = current
+	for float64(cost.hostCount)+current.value > deltaClasses[class].maxCost {
+		class++
 	}
-	class := t.addChange(networkID, hostCount, byteCount, now)
-	if class == classWide && change.IsPaced {
+	if class >= classWide && cost.isPaced {
 		return classPaced
 	}
 	return class
-}
-
-// addChange returns the class of a change that sends byteCount bytes in total to hostCount hosts.
-func (t loadTable) addChange(networkID uint64, hostCount, byteCount int, now time.Time) deltaClass {
-	previous := t[networkID]
-	decay := math.Exp(-now.Sub(previous.updateTime).Seconds() / loadTimeConstant.Seconds())
-	current := load{previous.value*decay + float64(hostCount+byteCount/bytesPerLoadUnit), now}
-	t[networkID] = current
-	switch {
-	case current.value > wideLoad:
-		return classWide
-	case current.value > busyLoad:
-		return classBusy
-	default:
-		return classQuiet
-	}
 }
 
 func (t loadTable) deleteDecayed(now time.Time) {

@@ -83,7 +83,7 @@ func (d *shard) takeNextDelta(now time.Time) *outgoingDelta {
 	delta := &outgoing.delta
 	delta.BaseVersion, delta.Version, delta.CommitProof = s.sentVersion, d.version, d.commitProof
 	delta.DigestHigh, delta.DigestLow, delta.UsesGrants = outgoing.cut.Digest.High, outgoing.cut.Digest.Low, true
-	s.slot.isProbe = s.sentVersion == d.version
+	s.slot.isProbe, s.slot.deltaSize = s.sentVersion == d.version, outgoing.cut.Size
 	s.sentVersion, s.sentTime, s.isAwaitingAcknowledgment = d.version, now, true
 	return outgoing
 }

@@ -33,6 +33,9 @@ func (r *Reconciler) runMaintenance(ctx context.Context) {
 			return
 		case <-ticks:
 			r.updateIsolation()
+			r.store.mutex.Lock()
+			r.updateCongestion()
+			r.store.mutex.Unlock()
 			if !r.hasCompleteReports.Load() {
 				r.hasCompleteReports.Store(r.config.Source.HasCompleteReports())
 			}
@@ -142,7 +145,7 @@ func (d *shard) checkSession(s *session, check *sessionCheck) {
 		s.sentTime, s.isInFlight = check.now, true
 		check.probeSessions = append(check.probeSessions, s)
 	default:
-		d.scheduler.requestDelta(s, classWide, check.now)
+		d.scheduler.requestDelta(s, classWidest, check.now)
 	}
 	d.scheduleCheck(s, nextOffset)
 }

@@ -12,9 +12,10 @@ import (
 
 // A logStore holds the state of publication that all shards share.
 type logStore struct {
-	mutex sync.Mutex
-	logs  updatelog.Store
-	loads loadTable
+	mutex   sync.Mutex
+	logs    updatelog.Store
+	loads   loadTable
+	backlog backlog
 }
 
 // A loggedChange is the change of one network with the log that ends with it.
@@ -27,6 +28,8 @@ type loggedChange struct {
 // Publish appends consecutive changes to the logs of their networks. commitProof is that of the last. Its cost does not depend on
 // the spans: the shards' senders find the affected sessions.
 func (r *Reconciler) Publish(changes []updatelog.Change, commitProof []byte) {
+	r.store.mutex.Lock()
+	defer r.store.mutex.Unlock()
 	now := time.Now()
 	logged := r.store.appendChanges(changes, now)
 	for d := range r.lockEachShard() {
@@ -43,6 +46,9 @@ func (r *Reconciler) Publish(changes []updatelog.Change, commitProof []byte) {
 			d.scheduler.wakeSender(now)
 		}
 	}
+	if r.store.backlog.size > minBacklogLimit { // A burst must not have to wait for the next tick.
+		r.updateCongestion()
+	}
 }
 
 // GetPublishedVersion returns the version to which the next delta of every session leads at least.
@@ -55,11 +61,11 @@ func (r *Reconciler) GetPublishedVersion() uint64 {
 }
 
 func (s *logStore) appendChanges(changes []updatelog.Change, now time.Time) []loggedChange {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	logged := make([]loggedChange, 0, len(changes))
 	for index := range changes {
-		networks, class := changes[index].Networks, s.loads.classifyChange(&changes[index], now)
+		networks, cost := changes[index].Networks, measureChange(&changes[index])
+		class := s.loads.addChange(cost, now)
+		s.backlog.addChange(class, cost, now)
 		for index := range networks {
 			logged = append(logged, loggedChange{&networks[index], s.logs.AppendChange(&networks[index]), class})
 		}
@@ -85,7 +91,7 @@ func (r *Reconciler) RequestDeltas() {
 	for d := range r.lockEachShard() {
 		for _, s := range d.attached {
 			if !s.isHeld && s.sentVersion < d.version {
-				d.scheduler.requestDelta(s, classWide, now)
+				d.scheduler.requestDelta(s, classWidest, now)
 			}
 		}
 		d.scheduler.wakeSender(now)

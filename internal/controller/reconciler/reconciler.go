@@ -11,7 +11,7 @@
 //   - Only the acknowledgment of the delta in flight advances a host's applied version, and not while
 //     the host has a machine fault or the stream is unverified.
 //
-// Lock order: the source's lock, a shard's, the tracker's. The lock of the logs precedes none.
+// Lock order: the source's lock, that of the logs, a shard's, the tracker's.
 package reconciler
 
 import (
@@ -122,8 +122,9 @@ type Reconciler struct {
 	isStopping   atomic.Bool
 	connections  sync.Map // The keys are the open *queuedConnection values.
 
-	store  logStore
-	shards [shardCount]*shard
+	store             logStore
+	congestedNetworks atomic.Pointer[map[uint64]bool]
+	shards            [shardCount]*shard
 	// hasCompleteReports is set once Source.HasCompleteReports has returned true.
 	hasCompleteReports atomic.Bool
 
@@ -139,7 +140,7 @@ func New(config Config) *Reconciler {
 		startTime:    time.Now(),
 		planner:      resync.NewPlanner(),
 		chunkPermits: newChunkPermits(),
-		store:        logStore{logs: updatelog.Store{}, loads: loadTable{}},
+		store:        logStore{logs: updatelog.Store{}, loads: loadTable{}, backlog: backlog{sizes: map[uint64]int{}}},
 		standbys:     map[uint64]*session{},
 	}
 	r.acceptor = newAcceptor(r)

@@ -8,18 +8,13 @@ import (
 )
 
 const (
-	// The numbers of nearby switches with a delta in flight: of classWide, and of the other (narrow) classes together.
+	// The smallest numbers of nearby switches with a delta in flight: of the wide classes, and of the narrow ones before classWide.
 	wideWindowSize   = 16 / shardCount
 	narrowWindowSize = 48 / shardCount
+	// See window.waitDivisor. Narrow deltas tolerate more queueing, so under contention the wide window shrinks first.
+	wideWaitDivisor, narrowWaitDivisor = 128, 4
 	// A delta of classPaced is sent only within the first pacedWindowSize slots of the wide window. Once due, it counts as wide.
 	pacedWindowSize = 4 / shardCount
-	// Above narrowDeltaRate per second, the narrow window shrinks to excessWindowSize. So only switches that
-	// answer at once get more deltas, and the others get larger ones.
-	excessWindowSize    = 16 / shardCount
-	narrowDeltaRate     = 14_000 / shardCount
-	narrowDeltaInterval = time.Second / narrowDeltaRate
-	// narrowBurstDuration is how much unused rate accumulates.
-	narrowBurstDuration = 40 * time.Millisecond
 	// Narrow deltas that have waited for overloadDelay show an overload. An older wide delta then takes their slot, except at
 	// every narrowTurnPeriod-th turn.
 	overloadDelay    = 25 * time.Millisecond
@@ -43,7 +38,6 @@ type scheduler struct {
 	queues                   [classCount]sessionQueue
 	narrowWindow, wideWindow window
 	slowTiers                [slowTierCount]slowTier
-	nextNarrowTime           time.Time // When the next narrow delta is within narrowDeltaRate.
 	narrowTurnCount          uint
 	signal                   chan struct{}
 	retryTimer               *time.Timer
@@ -75,9 +69,9 @@ func (s *schedulerState) clearRequests() {
 }
 
 type queueEntry struct {
-	session    *session
-	generation uint64
-	dueTime    time.Time
+	session              *session
+	generation           uint64
+	requestTime, dueTime time.Time
 }
 
 type sessionQueue []queueEntry
@@ -105,12 +99,12 @@ func selectEarlier(a, b *queueEntry) *queueEntry {
 
 func newScheduler() *scheduler {
 	c := &scheduler{
-		narrowWindow: window{capacity: narrowWindowSize * slotWeight},
-		wideWindow:   window{capacity: wideWindowSize * slotWeight},
+		narrowWindow: newWindow(narrowWindowSize, narrowWaitDivisor),
+		wideWindow:   newWindow(wideWindowSize, wideWaitDivisor),
 		signal:       make(chan struct{}, 1),
 	}
 	for index := range c.slowTiers {
-		c.slowTiers[index].window.capacity = slowWindowSize * slotWeight
+		c.slowTiers[index].window = newWindow(slowWindowSize, 0)
 	}
 	c.retryTimer = time.AfterFunc(retryInterval, c.signalSender)
 	return c
@@ -128,41 +122,40 @@ func (c *scheduler) enqueueSession(s *session, class deltaClass, now time.Time) 
 	if s.slowTier != nil {
 		queue = &s.slowTier.queue
 	}
-	*queue = append(*queue, queueEntry{s, s.generation, now.Add(classDeferrals[class])})
+	*queue = append(*queue, queueEntry{s, s.generation, now, now.Add(deltaClasses[class].deferral)})
 }
 
-// findNext returns the session that may get a delta now and the window for it, or nil.
-func (c *scheduler) findNext(now time.Time) (*session, *window) {
+// findNext returns the entry of the session that may get a delta now and the window for it, or nil.
+func (c *scheduler) findNext(now time.Time) (*queueEntry, *window) {
 	hasSlowBacklog := false
 	for index := range c.slowTiers {
 		tier := &c.slowTiers[index]
 		if slow := tier.queue.findFirst(); slow != nil {
 			if tier.window.expireSlots(now); tier.window.hasFreeSlot() {
-				return slow.session, &tier.window
+				return slow, &tier.window
 			}
 			hasSlowBacklog = true
 		}
 	}
 	c.narrowWindow.expireSlots(now)
 	c.wideWindow.expireSlots(now)
-	narrow := selectEarlier(c.queues[classQuiet].findFirst(), c.queues[classBusy].findFirst())
-	wide, paced := c.queues[classWide].findFirst(), c.queues[classPaced].findFirst()
+	narrow, wide, paced := c.findEarliest(classQuiet, classWide), c.findEarliest(classWide, classPaced), c.queues[classPaced].findFirst()
 	if paced != nil && !now.Before(paced.dueTime) {
 		wide = selectEarlier(wide, paced)
 	}
 	isWideEarlier := wide != nil && selectEarlier(narrow, wide) == wide
-	if narrow != nil && c.canSendNarrow(now) {
+	if narrow != nil && c.narrowWindow.hasFreeSlot() {
 		if isWideEarlier && now.Sub(narrow.dueTime) > overloadDelay && c.narrowTurnCount%narrowTurnPeriod != 0 {
-			return wide.session, &c.narrowWindow
+			return wide, &c.narrowWindow
 		}
-		return narrow.session, &c.narrowWindow
+		return narrow, &c.narrowWindow
 	}
 	// While narrow deltas wait, wide ones wait at least as long, and so coalesce as much.
 	if isWideEarlier && c.wideWindow.hasFreeSlot() {
-		return wide.session, &c.wideWindow
+		return wide, &c.wideWindow
 	}
 	if paced != nil && narrow == nil && c.wideWindow.usedWeight < pacedWindowSize*slotWeight {
-		return paced.session, &c.wideWindow
+		return paced, &c.wideWindow
 	}
 	if (narrow != nil || wide != nil || paced != nil || hasSlowBacklog) && !now.Before(c.retryTime) {
 		c.retryTime = now.Add(retryInterval)
@@ -171,26 +164,26 @@ func (c *scheduler) findNext(now time.Time) (*session, *window) {
 	return nil, nil
 }
 
-func (c *scheduler) canSendNarrow(now time.Time) bool {
-	if now.Before(c.nextNarrowTime) {
-		return c.narrowWindow.usedWeight < excessWindowSize*slotWeight
+// findEarliest returns the entry that is due first in the classes from first up to, but excluding, end.
+func (c *scheduler) findEarliest(first, end deltaClass) (earliest *queueEntry) {
+	for class := first; class < end; class++ {
+		earliest = selectEarlier(earliest, c.queues[class].findFirst())
 	}
-	return c.narrowWindow.hasFreeSlot()
+	return earliest
 }
 
 // takeNext returns the session whose delta the caller must send, or nil.
 func (c *scheduler) takeNext(now time.Time) *session {
-	s, selectedWindow := c.findNext(now)
-	if s == nil {
+	entry, selectedWindow := c.findNext(now)
+	if entry == nil {
 		return nil
 	}
+	s := entry.session
 	s.clearRequests()
 	s.isInFlight = true
-	s.slot.acquire(selectedWindow, now)
+	s.slot.acquire(selectedWindow, entry.requestTime, now)
 	if selectedWindow == &c.narrowWindow {
 		c.narrowTurnCount++
-		unusedDuration := min(max(now.Sub(c.nextNarrowTime), 0), narrowBurstDuration)
-		c.nextNarrowTime = now.Add(narrowDeltaInterval - unusedDuration)
 	}
 	return s
 }
@@ -227,7 +220,7 @@ func (c *scheduler) removeSession(s *session) {
 
 // wakeSender signals a sender if a delta can be sent now.
 func (c *scheduler) wakeSender(now time.Time) {
-	if s, _ := c.findNext(now); s != nil {
+	if entry, _ := c.findNext(now); entry != nil {
 		c.signalSender()
 	}
 }

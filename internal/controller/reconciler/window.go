@@ -14,15 +14,30 @@ const (
 	slotTimeoutFactor    = 4
 	minSlotTimeout       = 15 * time.Millisecond
 	roundTripSampleCount = 32 / shardCount
+	// A full window grows by a slot for every growthDivisor timely acknowledgments, and shrinks by one for every shrinkDivisor late
+	// ones. So it settles where a third of them are late.
+	growthDivisor, shrinkDivisor = 4, 2
+	// applyDurationPerByte is about half of what a switch takes.
+	applyDurationPerByte = 20 * time.Nanosecond
 )
 
-// A window bounds the deltas in flight.
+// A window bounds the deltas in flight. Its capacity follows their queueing delay: the time by which a round trip exceeds the
+// shortest of its switch. Independent switches then get deltas as fast as the replica can send them, while a backlog for
+// switches that share a saturated resource stays in the scheduler.
 type window struct {
-	capacity, usedWeight int
+	minCapacity, capacity, usedWeight int
+	// An acknowledgment is late if its queueing delay exceeds the switch's shortest round trip, plus the time that the delta
+	// waited in the scheduler divided by waitDivisor. So jitter, which no capacity removes, cannot cause an unbounded wait.
+	// With 0 the capacity is fixed.
+	waitDivisor time.Duration
 	// extraCapacity grows with each timeout, which makes the delay that silent switches cause logarithmic in their number.
 	extraCapacity  int
 	meanRoundTrip  time.Duration
 	oldest, newest *slot
+}
+
+func newWindow(minSlotCount int, waitDivisor time.Duration) window {
+	return window{minCapacity: minSlotCount * slotWeight, capacity: minSlotCount * slotWeight, waitDivisor: waitDivisor}
 }
 
 // A slot is one session's share of a window.
@@ -31,6 +46,9 @@ type slot struct {
 	older, newer *slot
 	weight       int // 0 unless the slot is held.
 	startTime    time.Time
+	waitDuration time.Duration // In the scheduler.
+	deltaSize    int
+	filledWindow bool          // The delta left no free slot.
 	isProbe      bool          // The delta advances no version, so its round trip lacks the write to the switch's disk.
 	minRoundTrip time.Duration // 0 until the first acknowledgment.
 }
@@ -45,11 +63,14 @@ func (w *window) expireSlots(now time.Time) {
 	}
 }
 
-func (s *slot) acquire(w *window, now time.Time) {
-	s.window, s.startTime = w, now
-	s.weight = max(minSlotWeight, int(slotWeight*nearbyRoundTrip/max(s.minRoundTrip, nearbyRoundTrip)))
+func (s *slot) getWeight() int {
+	return max(minSlotWeight, int(slotWeight*nearbyRoundTrip/max(s.minRoundTrip, nearbyRoundTrip)))
+}
+
+func (s *slot) acquire(w *window, requestTime, now time.Time) {
+	s.window, s.startTime, s.waitDuration, s.weight = w, now, now.Sub(requestTime), s.getWeight()
 	w.usedWeight += s.weight
-	s.older = w.newest
+	s.filledWindow, s.older = w.usedWeight >= w.capacity, w.newest
 	if w.newest != nil {
 		w.newest.newer = s
 	} else {
@@ -64,12 +85,24 @@ func (w *window) recordRoundTrip(roundTrip time.Duration) {
 	w.meanRoundTrip += (sample - w.meanRoundTrip) / roundTripSampleCount
 }
 
+// adjustCapacity takes the round trip of the delta of s.
+func (w *window) adjustCapacity(s *slot, roundTrip time.Duration) {
+	switch {
+	case w.waitDivisor == 0 || s.minRoundTrip == 0:
+	case roundTrip > 2*s.minRoundTrip+s.waitDuration/w.waitDivisor+time.Duration(s.deltaSize)*applyDurationPerByte:
+		w.capacity = max(w.minCapacity, w.capacity-s.getWeight()/shrinkDivisor)
+	case s.filledWindow:
+		w.capacity += s.getWeight() / growthDivisor
+	}
+}
+
 func (s *slot) recordAcknowledgment(now time.Time) {
 	if s.window == nil {
 		return
 	}
 	roundTrip := now.Sub(s.startTime)
 	s.window.recordRoundTrip(roundTrip)
+	s.window.adjustCapacity(s, roundTrip)
 	if !s.isProbe && (s.minRoundTrip == 0 || roundTrip < s.minRoundTrip) {
 		s.minRoundTrip = roundTrip
 	}
