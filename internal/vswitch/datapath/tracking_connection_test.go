@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -277,6 +278,22 @@ func TestFragmentWithReusedIDIsEvaluatedByItsOwnPorts(t *testing.T) {
 		require.Equal(t, port == allowedPort, f.isDelivered(f.client, fragments[1], fragments[0]))
 	}
 	f.hosts[0].waitForDrops("ingress_denied", 2)
+}
+
+// A guest's kernel reorders its packets like this while it sends those that have waited for ARP.
+func TestReorderedFragmentOfDeniedDatagramDoesNotJoinAllowedOne(t *testing.T) {
+	f := startFixture(t)
+	allowed := splitFrame(t, f.request.BuildUDP(1, allowedPort, bytes.Repeat([]byte("A"), 1500)), 1000)
+	denied := splitFrame(t, f.request.BuildUDP(1, deniedPort, bytes.Repeat([]byte("D"), 1500)), 1000)
+	for index, frames := range [][][]byte{
+		{allowed[0], denied[1], allowed[1], denied[0]}, {denied[1], allowed[0], allowed[1], denied[0]}, {denied[0], allowed[1], denied[1], allowed[0]},
+	} {
+		for _, frame := range frames {
+			f.hosts[0].injectFrame(f.client, frame)
+		}
+		f.hosts[1].requireDelivery(f.server, allowed...)
+		f.hosts[0].waitForDrops("ingress_denied", 2*uint64(index+1))
+	}
 }
 
 func TestConnectionLimitsHaveTheirDropReasons(t *testing.T) {

@@ -36,6 +36,7 @@ type datagram struct {
 	key       datagramKey
 	expiresAt conntrack.Seconds
 	first     First
+	sum       packet.DatagramSum
 	// gaps is empty before the first fragment, and once all have arrived.
 	gaps []gap
 	// held has the frames that wait for the next first fragment.
@@ -59,26 +60,29 @@ func getRange(header *packet.Header) gap {
 }
 
 // begin replaces any earlier datagram with the same key, and returns the held frames.
-func (d *datagram) begin(header *packet.Header, first First) (held [][]byte) {
+func (d *datagram) begin(added Fragment, first First) (held [][]byte) {
 	held = d.held
 	d.first, d.held, d.heldSize = first, nil, 0
-	d.gaps = append(d.gaps[:0], gap{getRange(header).end, unknownEnd})
+	d.gaps = append(d.gaps[:0], gap{getRange(added.Header).end, unknownEnd})
+	d.sum = packet.NewDatagramSum(added.Frame, added.Header)
 	return held
 }
 
 // fillGap reports whether a later fragment lies within a gap, and if so records it.
-func (d *datagram) fillGap(header *packet.Header) bool {
-	covered := getRange(header)
+// One that would complete an invalid datagram belongs to another with the same id.
+func (d *datagram) fillGap(added Fragment) bool {
+	covered := getRange(added.Header)
 	index := slices.IndexFunc(d.gaps, func(current gap) bool { return current.start <= covered.start && covered.end <= current.end })
 	if index < 0 {
 		return false
 	}
 	remaining := []gap{{d.gaps[index].start, covered.start}, {covered.end, d.gaps[index].end}}
 	remaining = slices.DeleteFunc(remaining, func(current gap) bool { return current.start == current.end })
-	if len(d.gaps)-1+len(remaining) > maxGapCount {
+	gapCount, sum := len(d.gaps)-1+len(remaining), d.sum.Add(added.Frame, added.Header)
+	if gapCount > maxGapCount || gapCount == 0 && !sum.IsValid() {
 		return false
 	}
-	d.gaps = slices.Replace(d.gaps, index, index+1, remaining...)
+	d.gaps, d.sum = slices.Replace(d.gaps, index, index+1, remaining...), sum
 	return true
 }
 

@@ -2,8 +2,9 @@
 // fragment, so that port rules apply to all of them without reassembly.
 // A fragment that arrives before the first is held.
 //
-// A fragment belongs to a datagram only if it fills a gap in it, as at reassembly. Any other begins
-// a new datagram with the same IP id, and waits for that one's first fragment.
+// A fragment belongs to a datagram only if it fills a gap in it, as at reassembly, and the last gap only if the
+// transport checksum is then correct. Any other begins a new datagram with the same IP id, and waits for that one's
+// first fragment.
 //
 // Memory is shared by tenant and then by source port. The oldest datagram of the largest user is forgotten first.
 package fragment
@@ -61,7 +62,7 @@ type Fragment struct {
 // AddFirst records the first fragment of a datagram, and returns the fragments that were held for it.
 func (t *Tracker) AddFirst(added Fragment, first First, now conntrack.Seconds) (held [][]byte) {
 	t.updateDatagram(added, now, func(current *datagram) bool {
-		held = current.begin(added.Header, first)
+		held = current.begin(added, first)
 		return true
 	})
 	return held
@@ -71,7 +72,7 @@ func (t *Tracker) AddFirst(added Fragment, first First, now conntrack.Seconds) (
 // arrived, it returns false and holds a copy of the frame within the limits.
 func (t *Tracker) AddLater(added Fragment, now conntrack.Seconds) (first First, found bool) {
 	t.updateDatagram(added, now, func(current *datagram) bool {
-		first, found = current.first, current.fillGap(added.Header)
+		first, found = current.first, current.fillGap(added)
 		if !found && !current.holdFrame(added.Frame) {
 			t.discardCount++
 		}

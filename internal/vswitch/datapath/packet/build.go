@@ -6,6 +6,7 @@ const (
 	quotedPayloadSize       = 8
 	icmpChecksumOffset      = 2
 	icmpFragmentationNeeded = 4
+	udpLengthOffset         = 4
 	udpChecksumOffset       = 6
 )
 
