@@ -100,7 +100,7 @@ func (r *region) addClassNetwork(tenantName string, class networkClass) *network
 	return n
 }
 
-// addSmallTenants adds the remaining tenants and ports. Over half of these tenants have 1 to 3 ports, and the largest about 900.
+// addSmallTenants adds the remaining tenants and ports. Over half of these tenants have 1 to 3 ports, and the largest about 700.
 func (r *region) addSmallTenants() {
 	portCount := r.scaleCount(regionPortCount, 0)
 	for _, t := range r.Topology.Tenants {
