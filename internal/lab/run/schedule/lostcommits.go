@@ -125,7 +125,9 @@ func (r *run) isLeakHidden(l leak, m *machine, lost []*write) bool {
 	for _, w := range filterItems(r.ledger.listWrites(), func(w *write) bool { return !w.isLost }) {
 		retained.Placements[w.version] = append(retained.Placements[w.version], w.placements...)
 	}
-	describe := func(m *machine) oracle.Machine { return oracle.Machine{Name: m.Name, HostName: m.HostName, IP: m.IP.String()} }
+	describe := func(m *machine) oracle.Machine {
+		return oracle.Machine{Name: m.Name, HostName: m.HostName, IP: m.IP.String()}
+	}
 	described := oracle.Leak{Flow: &l.flow.Flow, Scope: v.Scope, Sender: describe(l.sender), Receiver: describe(l.receiver)}
 	return described.IsHiddenBy(lostPlacements, describe(m), retained.AwaitsHost(m.HostName, v.Scope, v.write.version))
 }
