@@ -16,8 +16,9 @@ const (
 	minTunnelMTU, maxTunnelMTU = 68, 65535
 )
 
-// commitAttributes makes the hosts' committed attributes equal to those that their switches report.
-func (m *machineMonitor) commitAttributes(ctx context.Context, switches []reconciler.SwitchAttributes) {
+// commitAttributes makes the hosts' committed attributes equal to those that their switches report. It stops at
+// maxAttributeUpdateCount hosts.
+func (m *machineMonitor) commitAttributes(ctx context.Context, switches []reconciler.SwitchAttributes) (isIncomplete bool) {
 	var operations []client.Operation
 	m.replica.ReadLocal(func(state *intent.State) {
 		for _, reported := range switches {
@@ -32,6 +33,7 @@ func (m *machineMonitor) commitAttributes(ctx context.Context, switches []reconc
 	if len(operations) > 0 {
 		m.replica.TryCommit(ctx, intent.Command{Actor: intent.SystemActor, Time: wallclock.Now(), Operations: operations})
 	}
+	return len(operations) == maxAttributeUpdateCount
 }
 
 func buildAttributeUpdate(state *intent.State, reported reconciler.SwitchAttributes) (operation client.Operation, isNeeded bool) {

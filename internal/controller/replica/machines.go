@@ -19,6 +19,8 @@ import (
 
 const (
 	machineCheckInterval = 200 * time.Millisecond
+	// Between two checks of all switches, only those with a new report are checked.
+	fullMachineCheckInterval = time.Second
 	// dialGracePeriod exceeds the time in which a running switch leaves a stopped replica and reaches a running one.
 	dialGracePeriod = 2 * time.Second
 )
@@ -139,6 +141,7 @@ func (m *machineMonitor) reportTakeover(hostID, processID uint64) {
 }
 
 func (m *machineMonitor) run(ctx context.Context) {
+	var fullCheckTime time.Time
 	for ticks := time.Tick(machineCheckInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -150,11 +153,16 @@ func (m *machineMonitor) run(ctx context.Context) {
 			m.restartGracePeriod()
 		}
 		m.replica.reconciler.CheckForgottenMachines()
-		switches := m.replica.reconciler.ListSynchronizedSwitches()
+		switches := m.replica.reconciler.TakeChangedSwitches()
+		if time.Since(fullCheckTime) >= fullMachineCheckInterval {
+			switches, fullCheckTime = m.replica.reconciler.ListSynchronizedSwitches(), time.Now()
+		}
 		observation := m.collectReports()
 		observation.Synchronized, observation.Installations = m.listSuccessors(), m.listUnrecordedInstallations(switches)
 		m.commitObservation(ctx, observation)
-		m.commitAttributes(ctx, switches)
+		if isIncomplete := m.commitAttributes(ctx, switches); isIncomplete {
+			fullCheckTime = time.Time{}
+		}
 	}
 }
 
