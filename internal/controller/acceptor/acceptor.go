@@ -56,7 +56,7 @@ type Replica interface {
 type Config struct {
 	Replica Replica
 	// TLS is a result of pki.Credentials.NewServerConfig.
-	TLS     *tls.Config
+	TLS *tls.Config
 	// GetDescriptorLimit returns the process's limit of open files, which can change.
 	GetDescriptorLimit func() int
 	Registerer         prometheus.Registerer

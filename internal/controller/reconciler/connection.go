@@ -19,11 +19,14 @@ type queuedConnection struct {
 	tcp.Conn
 	transferProgress
 
-	mutex    sync.Mutex
-	queued   []byte
-	drained  chan struct{} // Nil unless the goroutine runs, which closes it.
-	isPolled bool          // A call of pollProgress is scheduled or running.
-	isReset  atomic.Bool   // A write has failed with ECONNRESET.
+	mutex   sync.Mutex
+	queued  []byte
+	drained chan struct{} // Nil unless the goroutine runs, which closes it.
+	// batch collects the writes while batchCount is positive.
+	batch      *[]byte
+	batchCount int
+	isPolled   bool        // A call of pollProgress is scheduled or running.
+	isReset    atomic.Bool // A write has failed with ECONNRESET.
 }
 
 func newQueuedConnection(socket tcp.Conn) *queuedConnection {
@@ -66,10 +69,44 @@ func (c *queuedConnection) recordWriteError(err error) {
 	}
 }
 
+var batchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// beginBatch makes the writes until endBatch one system call. crypto/tls writes each record by itself, and a record has
+// at most 16 KiB, or about 1 KiB on a connection that has sent little. Batches can overlap.
+func (c *queuedConnection) beginBatch() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.batchCount++; c.batch == nil {
+		c.batch = batchBuffers.Get().(*[]byte)
+	}
+}
+
+// endBatch sends all collected bytes, so an overlapping batch delays none of them.
+func (c *queuedConnection) endBatch() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, err := c.sendOrQueue(*c.batch)
+	*c.batch = (*c.batch)[:0]
+	if c.batchCount--; c.batchCount == 0 {
+		batchBuffers.Put(c.batch)
+		c.batch = nil
+	}
+	return err
+}
+
 func (c *queuedConnection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.writtenCount.Add(uint64(len(data)))
+	if c.batch != nil {
+		*c.batch = append(*c.batch, data...)
+		return len(data), nil
+	}
+	return c.sendOrQueue(data)
+}
+
+// sendOrQueue requires c.mutex.
+func (c *queuedConnection) sendOrQueue(data []byte) (int, error) {
 	if len(data) > maxUnpolledSize {
 		c.startPolling()
 	}

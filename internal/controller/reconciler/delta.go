@@ -20,18 +20,18 @@ var errIncompatible = errors.New("incompatible switch")
 
 // An outgoingDelta is a delta that a session's cursors have passed, in reusable buffers.
 type outgoingDelta struct {
-	session *session
-	cut     updatelog.Delta // Its updates are shared with other sessions, and are copied outside the shard's mutex.
-	delta   protocol.Delta
-	message protocol.ReplicaMessage
-	frame   []byte
+	session       *session
+	cut           updatelog.Delta // Its updates are shared with other sessions, and are copied outside the shard's mutex.
+	delta         protocol.Delta
+	message       protocol.ReplicaMessage
+	joined, frame []byte
 }
 
 var outgoingDeltas = sync.Pool{New: func() any { return new(outgoingDelta) }}
 
 func (o *outgoingDelta) release() {
 	o.cut.Reset()
-	o.session = nil
+	o.session, o.delta.Updates = nil, nil
 	if cap(o.frame) <= maxRetainedBufferSize {
 		outgoingDeltas.Put(o)
 	}

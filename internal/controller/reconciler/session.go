@@ -21,6 +21,8 @@ const (
 	responseTimeout = 30 * time.Second
 	// maxTextLength bounds the text from a switch that the replicas keep.
 	maxTextLength = 256
+	// A frame of at most maxUnbatchedSize bytes is one TLS record.
+	maxUnbatchedSize = 1 << 10
 )
 
 // A session is the replica's end of one switch stream.
@@ -150,7 +152,7 @@ func (s *session) sendFromBuffer(buffer []byte, message *protocol.ReplicaMessage
 	s.reconciler.metrics.sentMessages.Inc()
 	buffer, err := framing.AppendMessage(buffer[:0], message)
 	if err == nil {
-		_, err = s.connection.Write(buffer)
+		err = s.writeFrame(buffer)
 	}
 	if err != nil {
 		s.cancel(err)
@@ -159,6 +161,16 @@ func (s *session) sendFromBuffer(buffer []byte, message *protocol.ReplicaMessage
 		s.socket.awaitWrittenBytes()
 	}
 	return buffer
+}
+
+func (s *session) writeFrame(frame []byte) error {
+	if len(frame) <= maxUnbatchedSize {
+		_, err := s.connection.Write(frame)
+		return err
+	}
+	s.socket.beginBatch()
+	_, err := s.connection.Write(frame)
+	return errors.Join(err, s.socket.endBatch())
 }
 
 func broadcastMessage(sessions []*session, message *protocol.ReplicaMessage) {

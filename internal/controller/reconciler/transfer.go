@@ -32,12 +32,16 @@ func sumSizes(updates [][]byte) (size int) {
 }
 
 func (s *session) sendFinalMessage(outgoing *outgoingDelta, updates [][]byte) {
-	delta := &outgoing.delta
-	delta.Updates = delta.Updates[:0]
-	for _, update := range updates {
-		delta.Updates = append(delta.Updates, update...)
+	if len(updates) == 1 {
+		outgoing.delta.Updates = updates[0]
+	} else {
+		outgoing.joined = outgoing.joined[:0]
+		for _, update := range updates {
+			outgoing.joined = append(outgoing.joined, update...)
+		}
+		outgoing.delta.Updates = outgoing.joined
 	}
-	outgoing.message.Delta = delta
+	outgoing.message.Delta = &outgoing.delta
 	outgoing.frame = s.sendFromBuffer(outgoing.frame, &outgoing.message)
 	outgoing.release()
 }

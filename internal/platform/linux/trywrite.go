@@ -1,26 +1,23 @@
 package linux
 
 import (
-	"os"
+	"errors"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// TryWrite writes as much of buffer as the socket takes without waiting, which may be nothing.
-func TryWrite(socket syscall.RawConn, buffer []byte) (int, error) {
-	var count uintptr
-	var errno syscall.Errno
-	err := socket.Control(func(fd uintptr) {
-		count, _, errno = unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
-	})
-	switch {
-	case err != nil || errno == unix.EAGAIN:
-		return 0, err
-	case errno != 0:
-		return 0, os.NewSyscallError("write", errno)
-	default:
-		return int(count), nil
+// NewTryWrite returns a function that writes as much of buffer as socket takes without waiting, which may be nothing.
+// It does not allocate, and is not safe for concurrent use.
+func NewTryWrite(socket syscall.RawConn) func(buffer []byte) (int, error) {
+	var writer *transfer
+	attemptOnce := func(fd uintptr) { writer.attempt(fd) }
+	writer = newTransfer("write", unix.SYS_WRITE, func(func(uintptr) bool) error { return socket.Control(attemptOnce) })
+	return func(buffer []byte) (int, error) {
+		count, err := writer.transferBytes(buffer)
+		if errors.Is(err, unix.EAGAIN) {
+			return 0, nil
+		}
+		return count, err
 	}
 }

@@ -52,7 +52,7 @@ func Wrap(connection net.Conn) (Conn, error) {
 		if err := errors.Join(wrapErr, err); err != nil {
 			return nil, errors.Join(err, connection.Close())
 		}
-		return &socket{Conn: wrapped, tcp: connection, raw: raw}, nil
+		return &socket{Conn: wrapped, tcp: connection, raw: raw, tryWrite: linux.NewTryWrite(raw)}, nil
 	default:
 		return nil, errors.Join(fmt.Errorf("connection has type %T, expected a TCP connection", connection), connection.Close())
 	}
@@ -60,8 +60,9 @@ func Wrap(connection net.Conn) (Conn, error) {
 
 type socket struct {
 	net.Conn
-	tcp *net.TCPConn
-	raw syscall.RawConn
+	tcp      *net.TCPConn
+	raw      syscall.RawConn
+	tryWrite func([]byte) (int, error)
 	// writeMutex serializes Write, which a read of the TLS layer can call for an alert.
 	writeMutex sync.Mutex
 	// segmentSize is 0 before LimitSegments.
@@ -86,7 +87,7 @@ func (s *socket) TryWrite(data []byte) (int, error) {
 	if s.segmentSize != 0 {
 		return s.writeSegments(data, false)
 	}
-	return linux.TryWrite(s.raw, data)
+	return s.tryWrite(data)
 }
 
 func (s *socket) writeSegments(data []byte, isBlocking bool) (writtenCount int, err error) {

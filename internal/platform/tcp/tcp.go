@@ -15,7 +15,7 @@ import (
 type Conn interface {
 	net.Conn
 	// TryWrite writes as much of data as the send buffer takes without waiting, which may be nothing. It must not run
-	// concurrently with Write.
+	// concurrently with another write.
 	TryWrite(data []byte) (writtenCount int, err error)
 	// GetInfo returns TCP_INFO. It fails after Close.
 	GetInfo() (*unix.TCPInfo, error)
