@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -45,9 +46,9 @@ func Initialize(directory string, settings Settings, credentials ClusterCredenti
 	if err != nil {
 		return err
 	}
-	return createCluster(directory, settings, newCluster{
-		ClusterCredentials: credentials, tokenName: initialTokenName, state: intent.NewState(),
-	})
+	state := intent.NewState()
+	state.RandomizeIDs(rand.Uint64())
+	return createCluster(directory, settings, newCluster{ClusterCredentials: credentials, tokenName: initialTokenName, state: state})
 }
 
 // A newCluster is the initial content of a cluster that is created or restored.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -15,8 +16,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller"
 	"norvale.example/fabric/internal/controller/backup"
+	"norvale.example/fabric/internal/controller/controllertest"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -93,4 +96,23 @@ func TestInitializeRefusesANonASCIIDNSName(t *testing.T) {
 	settings := newValidSettings()
 	settings.DNSNames = []string{"bücher.test"}
 	assertInitializeRefuses(t, settings, nil, "invalid DNS name")
+}
+
+// A VM's definition names its port's device and MAC. In a rebuilt cluster, those must not belong to another tenant's port.
+func TestRebuiltClusterReusesNoDeviceNameOrMAC(t *testing.T) {
+	t.Parallel()
+	var ports []client.Port
+	for _, tenant := range []string{"acme", "globex"} {
+		api := controllertest.StartCluster(t, 1).Client
+		_, err := api.Commit(t.Context(),
+			client.Operation{Type: client.OperationTenantCreate, Tenant: tenant, Networks: []client.Network{{Name: "web", CIDR: "10.0.0.0/24"}}},
+			client.Operation{Type: client.OperationPortCreate, Tenant: tenant, Port: &client.Port{Name: "vm", Network: "web"}})
+		require.NoError(t, err)
+		port, err := api.GetPort(t.Context(), tenant, "vm")
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(fmt.Sprintf("fp%x", port.ID)), 15, "the length of a device name")
+		ports = append(ports, port)
+	}
+	require.NotEqual(t, ports[0].ID, ports[1].ID)
+	require.NotEqual(t, ports[0].MAC, ports[1].MAC)
 }

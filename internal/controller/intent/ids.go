@@ -8,6 +8,18 @@ import (
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
+// A port's device name and default MAC derive from its id, and outlive the cluster in the definitions of VMs. So the counter
+// starts at a random value. The range is above the ids of earlier releases, which started at 1, and below those of a restore.
+const minRandomID, maxRandomID = 1 << 40, 1 << 48
+
+// RandomizeIDs advances the id counter to a value that seed selects, unless it has already left the ids of earlier releases.
+func (s *State) RandomizeIDs(seed uint64) {
+	if s.metadata.LastID < minRandomID {
+		s.metadata.LastID = minRandomID + seed%(maxRandomID-minRandomID)
+		s.reservedIDs.Clear()
+	}
+}
+
 // From Level2, a tenant may hold a range of the id counter. Its operations draw on that range first, so the ids of a
 // prepared transaction do not depend on what other tenants commit before it. The ids of one tenant still ascend.
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -183,4 +184,23 @@ func TestRaiseNeedsTheFormatOfItsLevel(t *testing.T) {
 		require.Equal(t, target, f.FeatureLevel())
 		require.Equal(t, Result{Version: first.Version}, f.commitWithKey("before", regroupPort))
 	}
+}
+
+func TestRaiseToLevel4KeepsIDsAndGivesNewPortsUniqueOnes(t *testing.T) {
+	createPort := func(clusterAge time.Duration) uint64 {
+		f := newFixtureAtLevel(t, Level3)
+		existing := f.readPort("p1")
+		_, err := f.applyAfter(-clusterAge, "", regroupPort)
+		require.NoError(t, err)
+		_, err = f.Apply(&Command{Reservation: &Reservation{TenantID: f.tenantsByName.Find("acme").ID, Count: 5}})
+		require.NoError(t, err)
+		f.commit(raiseToLevel4)
+		f.commit(`type: port_create, tenant: acme, port: {name: p2, network: web}`)
+		require.Equal(t, []any{existing.ID, existing.MAC}, []any{f.readPort("p1").ID, f.readPort("p1").MAC})
+		id := f.readPort("p2").ID
+		f.AdvanceForRestore(testTime)
+		require.Greater(t, f.metadata.LastID, uint64(maxRandomID), "the ids of a restore")
+		return id
+	}
+	require.NotEqual(t, createPort(time.Hour), createPort(time.Hour+time.Millisecond))
 }

@@ -269,6 +269,9 @@ func (t *transaction) publishVersion() *Change {
 	if t.previousMetadata.FeatureLevel < Level2 && t.HasLevel(Level2) {
 		t.leaveLevel1()
 	}
+	if t.previousMetadata.FeatureLevel < Level4 && t.HasLevel(Level4) { // The hash covers the time of every earlier version.
+		t.RandomizeIDs(uint64(t.hashChain.GetLastHash()))
+	}
 	t.metadata.Version = t.version
 	for _, hostID := range t.resumedHostIDs {
 		t.awaitRestoreOnHost(hostID)
