@@ -21,7 +21,7 @@ const (
 	intentPath     = "./internal/controller/intent"
 	intentPackages = intentPath + " " + intentPath + "/collection " + intentPath + "/hashchain " + intentPath + "/span " +
 		intentPath + "/syntax " + intentPath + "/record " + intentPath + "/history " + intentPath + "/idempotency"
-	deterministicPackages = intentPackages + " ./internal/controller/compiler ./internal/wire/flowtable"
+	deterministicPackages = intentPackages + " ./internal/controller/compiler ./internal/controller/updatelog ./internal/wire/flowtable"
 )
 
 // listField returns the elements of a list field of `go list`, without modulePrefix.
