@@ -21,6 +21,8 @@ const (
 	maxQueueBatchSize   = 512 << 10
 	// refusalRetryDelay is the time between attempts of the transactions that a tenant's limit refused.
 	refusalRetryDelay = 100 * time.Millisecond
+	// maxProbeCount transactions of congested tenants are sent in each refusalRetryDelay. A replica admits 100 a second.
+	maxProbeCount = 8
 	// A session that was idle for sessionCheckDelay is checked before its next batch. After maxSessionIdleTime, which is
 	// half of a replica's limit, it is replaced.
 	sessionCheckDelay  = 2 * refusalRetryDelay
@@ -42,10 +44,13 @@ type batchSender struct {
 	retryTimer     <-chan time.Time // nil if delayed is empty.
 	// retryDeadlines has each unfinished submission that was refused since the last commit of one of its tenants.
 	retryDeadlines map[*Submission]time.Time
+	// congestedKeys has the keys whose last result was Congested. probeCount of their submissions were sent since the last retry.
+	congestedKeys map[string]bool
+	probeCount    int
 }
 
 func newBatchSender(queue *Queue) *batchSender {
-	return &batchSender{queue: queue, retryDeadlines: map[*Submission]time.Time{}}
+	return &batchSender{queue: queue, retryDeadlines: map[*Submission]time.Time{}, congestedKeys: map[string]bool{}}
 }
 
 func (b *batchSender) failSubmissions(err error, submissions ...*Submission) {
@@ -81,8 +86,9 @@ func (b *batchSender) takeBatch() (batch []*Submission) {
 	size := 0
 	for len(b.ready) > 0 && len(batch) < maxQueueBatchLength {
 		next := b.ready[0]
+		isProbe := next.awaitsKeyIn(b.congestedKeys)
 		switch {
-		case next.awaitsKeyIn(b.blockedKeys):
+		case next.awaitsKeyIn(b.blockedKeys), isProbe && b.probeCount == maxProbeCount:
 			b.blockKeys(next)
 			b.delayed = append(b.delayed, next)
 		case len(batch) > 0 && size+len(next.encoded) > maxQueueBatchSize:
@@ -90,6 +96,9 @@ func (b *batchSender) takeBatch() (batch []*Submission) {
 		default:
 			size += len(next.encoded)
 			batch = append(batch, next)
+			if isProbe {
+				b.probeCount++
+			}
 		}
 		b.ready[0] = nil
 		b.ready = b.ready[1:]
@@ -117,7 +126,7 @@ func (s *Submission) awaitsKeyIn(set map[string]bool) bool {
 
 func (b *batchSender) resumeDelayed() {
 	b.ready = slices.Concat(b.delayed, b.ready)
-	b.delayed, b.blockedKeys, b.retryTimer = nil, nil, nil
+	b.delayed, b.blockedKeys, b.retryTimer, b.probeCount = nil, nil, nil, 0
 }
 
 func (b *batchSender) processBatch(ctx context.Context, batch []*Submission) {
@@ -126,6 +135,7 @@ func (b *batchSender) processBatch(ctx context.Context, batch []*Submission) {
 		b.failSubmissions(err, batch...)
 		return
 	}
+	b.updateCongestion(batch, results)
 	var accepted, refused []*Submission
 	admittedKeys, deadlinesByKey := map[string]bool{}, map[string]time.Time{}
 	for index, s := range batch {
@@ -152,6 +162,25 @@ func (b *batchSender) processBatch(ctx context.Context, batch []*Submission) {
 	// A delayed submission that blocks one in the batch was submitted after it.
 	b.delayed = slices.Insert(b.delayed, 0, refused...)
 	b.queue.finishWhenEnforced(ctx, accepted)
+}
+
+// updateCongestion slows the tenants with a Congested result before a replica has to refuse them, and resumes the others at once.
+func (b *batchSender) updateCongestion(batch []*Submission, results []BatchResult) {
+	previousCount := len(b.congestedKeys)
+	for _, s := range batch {
+		for _, key := range s.keys.Blocked {
+			delete(b.congestedKeys, key)
+		}
+	}
+	for index, s := range batch {
+		if results[index].Congested {
+			s.addBlockedKeysTo(b.congestedKeys)
+		}
+	}
+	delete(b.congestedKeys, BarrierKey)
+	if len(b.congestedKeys) < previousCount {
+		b.resumeDelayed()
+	}
 }
 
 // recordRefusal reports whether s may be sent again. It does not expire before the refused submissions that precede and block it,

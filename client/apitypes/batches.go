@@ -34,6 +34,7 @@ type BatchResult struct {
 	Error       *Problem     `json:"error,omitzero"`
 	Enforcement *Enforcement `json:"enforcement,omitzero" doc:"Present with a version if the request had the wait parameter, unless the wait failed."`
 	WaitError   *Problem     `json:"wait_error,omitzero" doc:"Why the wait for a committed version ended early."`
+	Congested   bool         `json:"congested,omitzero" doc:"The switches of the transaction's network lag. Its further changes may get 429 beyond 100 a second."`
 }
 
 // A VersionList is the body of POST /v1/enforcement.

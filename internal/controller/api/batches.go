@@ -69,13 +69,14 @@ func (s *server) commitBatch(r *request, body *batchBody) (response client.Batch
 			return response, err
 		}
 	}
-	outcomes, err := s.proposeBatch(r, body)
+	outcomes, isCongested, err := s.proposeBatch(r, body)
 	if err != nil {
 		return response, err
 	}
 	response.Results = make([]client.BatchResult, len(outcomes))
 	for index, outcome := range outcomes {
 		response.Results[index].Version = outcome.Version
+		response.Results[index].Congested = index < len(isCongested) && isCongested[index] // A repetition returns the stored outcomes.
 		if outcome.Rejection != nil {
 			response.Results[index].Error = convertError(outcome.Rejection)
 		}
@@ -86,7 +87,7 @@ func (s *server) commitBatch(r *request, body *batchBody) (response client.Batch
 	return response, nil
 }
 
-func (s *server) proposeBatch(r *request, body *batchBody) (outcomes []intent.Outcome, err error) {
+func (s *server) proposeBatch(r *request, body *batchBody) (outcomes []intent.Outcome, isCongested []bool, err error) {
 	entry := intent.Command{Actor: r.actor, Time: wallclock.Now()}
 	transactions := make([]intent.BatchTransaction, len(body.Transactions))
 	operationLists := make([][]client.Operation, len(transactions))
@@ -94,9 +95,9 @@ func (s *server) proposeBatch(r *request, body *batchBody) (outcomes []intent.Ou
 		transactions[index] = s.decodeBatchTransaction(r, entry, encoded)
 		operationLists[index] = transactions[index].Operations
 	}
-	refusals, release, err := s.admitBatch(r, operationLists)
+	refusals, isCongested, release, err := s.admitBatch(r, operationLists)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer func() { release(err) }()
 	refuseInOrder(transactions, refusals)
@@ -104,9 +105,10 @@ func (s *server) proposeBatch(r *request, body *batchBody) (outcomes []intent.Ou
 	entry.Batch = &intent.Batch{SessionID: body.Session, Sequence: body.Sequence, Transactions: transactions}
 	// A client that disconnects cannot withdraw its proposal, so it must not free its slot in the window.
 	ctx := context.WithoutCancel(r.Context())
-	return runCommit(ctx, &s.commitTimeout, s.Replica.IsLarge(&entry), func(ctx context.Context) ([]intent.Outcome, error) {
+	outcomes, err = runCommit(ctx, &s.commitTimeout, s.Replica.IsLarge(&entry), func(ctx context.Context) ([]intent.Outcome, error) {
 		return s.Replica.CommitBatch(ctx, entry)
 	})
+	return outcomes, isCongested, err
 }
 
 // decodeBatchTransaction takes the actor and the time from command.

@@ -106,6 +106,9 @@ func (s *server) acquireThrottle(ctx context.Context, work admission.Request) (r
 // commitCommand admits and commits a command of r.
 func (s *server) commitCommand(r *request, command intent.Command) (result replica.RequestResult, err error) {
 	defer s.finishPreparation(r)
+	if err := s.waitForCongestion(r, command.Operations); err != nil {
+		return result, err
+	}
 	accountName, releaseThrottle, err := s.admitTransaction(r, command.Operations)
 	if err != nil {
 		return result, err
@@ -170,12 +173,12 @@ func (s *server) releaseWhenApplied(release func()) {
 	_ = s.waitUntilApplied(ctx) // The slots are released after a failure too.
 }
 
-// admitBatch returns the 429, if any, of each transaction that has operations. All later transactions of a refused
+// admitBatch returns the 429, if any, of each transaction that has operations, and whether its network is congested. All later transactions of a refused
 // one's tenant are refused too. An error refuses the whole batch; otherwise the caller must call release after the commit.
 func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
-	refusals []*client.Problem, release func(commitErr error), err error,
+	refusals []*client.Problem, isCongested []bool, release func(commitErr error), err error,
 ) {
-	estimates, refusals := s.estimateBatch(r, transactions)
+	estimates, refusals, isCongested := s.estimateBatch(r, transactions)
 	var rateRefusal *client.Problem
 	for index, operations := range transactions {
 		if len(operations) == 0 || refusals[index] != nil {
@@ -201,16 +204,19 @@ func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
 		s.throttle.MarkFlooding(r.actor.TenantName)
 	}
 	releaseSlot, err := s.acquireSlot(r.Context(), r.getSchedulerKey(getBatchAccount(estimates)), cost, throttleReleases...)
-	return refusals, func(commitErr error) {
+	return refusals, isCongested, func(commitErr error) {
 		releaseSlot(commitErr)
 		s.finishWork(r, 0)
 	}, err
 }
 
-// estimateBatch returns the work of each transaction, and refuses those beyond the budget of one log entry. It takes the state's
-// lock once, because each acquisition can wait for the applier.
-func (s *server) estimateBatch(r *request, transactions [][]client.Operation) (estimates []admission.Request, refusals []*client.Problem) {
+// estimateBatch returns the work of each transaction, and refuses those beyond the budget of one log entry or the allowance of
+// a congested network. It takes the state's lock once, because each acquisition can wait for the applier.
+func (s *server) estimateBatch(r *request, transactions [][]client.Operation) (
+	estimates []admission.Request, refusals []*client.Problem, isCongested []bool,
+) {
 	estimates, refusals = make([]admission.Request, len(transactions)), make([]*client.Problem, len(transactions))
+	isCongested = make([]bool, len(transactions))
 	s.Replica.ReadLocal(func(state *intent.State) {
 		budget := state.NewBatchBudget(r.actor)
 		for index, operations := range transactions {
@@ -218,12 +224,15 @@ func (s *server) estimateBatch(r *request, transactions [][]client.Operation) (e
 				continue
 			}
 			estimates[index] = r.estimateOperations(state, operations)
-			if refusal := budget.AdmitTransaction(operations); refusal != nil {
+			var isAdmitted bool
+			if isAdmitted, isCongested[index] = s.congestion.TryAdmit(r.describeNetworkWrite(state, operations)); !isAdmitted {
+				refusals[index] = newCongestionProblem()
+			} else if refusal := budget.AdmitTransaction(operations); refusal != nil {
 				refusals[index] = convertError(refusal)
 			}
 		}
 	})
-	return estimates, refusals
+	return estimates, refusals, isCongested
 }
 
 // sumEstimates returns the work of the transactions without a refusal, by account name.

@@ -60,6 +60,7 @@ type server struct {
 	Config
 	throttle           *admission.Throttle
 	scheduler          *admission.Scheduler
+	congestion         *admission.CongestionGate
 	writeLimiter       admission.RateLimiter
 	requestLimiter     admission.RateLimiter
 	refusalLimiter     admission.RateLimiter
@@ -83,6 +84,7 @@ func NewHandler(config Config) http.Handler {
 	s := &server{
 		Config:             config,
 		throttle:           config.Replica.Throttle(),
+		congestion:         &admission.CongestionGate{IsCongested: config.Replica.IsCongested},
 		scheduler:          admission.NewScheduler(schedulerConfig),
 		operatorMemory:     admission.NewMemoryPoolWithReserve(operatorMemorySize, 0, operatorReserveSize),
 		unprivilegedMemory: admission.NewMemoryPoolWithReserve(unprivilegedMemorySize, 0, operatorReserveSize),

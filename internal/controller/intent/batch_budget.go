@@ -11,7 +11,7 @@ import (
 // An impliedCost is an upper bound on the cost of transactions beyond that of their own operations.
 type impliedCost struct {
 	recordCount int // The records that the applier may write or index again. Each takes up to 8 µs.
-	segmentSize int // The bytes of the whole segments that are encoded for hosts that join a span, and of large ports.
+	segmentSize int // The bytes of the whole segments that a peering or a repeated join sends, and of large ports.
 	// deliveryCount sums the spans of a transaction's affected networks, except the widest, which the length of a batch bounds.
 	deliveryCount int
 }

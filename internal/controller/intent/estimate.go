@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"slices"
 	"strings"
 
 	"norvale.example/fabric/client/apitypes"
@@ -101,4 +102,18 @@ func (s *State) countNetworkRecords(actor Actor, qualifiedName string) int {
 		return 0
 	}
 	return network.ports.Len() + network.rules.Len() + s.GetSpanSize(network.ID)/2
+}
+
+// ListWrittenNetworkIDs returns the existing networks that operations may change and actor can read. It may repeat one.
+func (s *State) ListWrittenNetworkIDs(actor Actor, operations []apitypes.Operation) (networkIDs []uint64) {
+	estimator, names := s.newCostEstimator(actor), make([]networkName, 0, 4)
+	for index := range operations {
+		names = estimator.appendAffectedNetworks(names, estimator.findTenant(operations[index].Tenant), &operations[index])
+	}
+	for _, name := range slices.Compact(names) {
+		if network, exists := estimator.findTenant(name.tenant).networks.Get(name.network); exists {
+			networkIDs = append(networkIDs, network.ID)
+		}
+	}
+	return networkIDs
 }

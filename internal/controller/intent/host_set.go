@@ -41,6 +41,9 @@ func (h *HostSet) IsTakeover(hostID, processID uint64) bool {
 	return processID != 0 && h.takeovers[hostID] == processID
 }
 
+// CountHosts returns the number of hosts.
+func (s *State) CountHosts() int { return s.hosts.Len() }
+
 // CountHostPorts returns the number of ports that are bound or migrating to a host.
 func (s *State) CountHostPorts(hostID uint64) int {
 	if host := s.hostsByID[hostID]; host != nil {

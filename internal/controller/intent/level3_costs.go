@@ -18,6 +18,8 @@ type costEstimator struct {
 	byTenant          map[string]tenantWrites
 	// joinedNetworks holds those of the current transaction, which encodes each segment once.
 	joinedNetworks map[networkName]bool
+	// joinCounts holds the bindings that may have added the host of each location to the span.
+	joinCounts map[portLocation]int
 	// bindingTimes holds tenantWrites.departureCount at the last port_create with each location.
 	bindingTimes map[portLocation]int
 	// departureCounts holds the ports that may have left each location.
@@ -29,6 +31,10 @@ type costEstimator struct {
 	// hasActivePeering is set once an operation may have changed an active peering.
 	hasActivePeering bool
 }
+
+// All hosts that join a span share one encoding of its segment, so only a host that keeps joining it counts. Two ports for one
+// host may be a coincidence. Apply does not depend on this, because it estimates only for tenants, which bind no ports.
+const maxSharedJoinCount = 2
 
 // tenantWrites bounds what the earlier operations have done to one tenant.
 type tenantWrites struct {
@@ -257,13 +263,18 @@ func (e *costEstimator) estimatePlacement(tenant *tenantIndex, operation *apityp
 		cost.recordCount = (network.peers.Len() + writes.peeringCount) / spansPerRecord
 	}
 	if destination.host != "" && !e.actor.IsTenant() && !e.joinedNetworks[destination.networkName] {
-		cost.segmentSize = e.getJoinedSize(tenant, network, destination, writes)
+		if size := e.getJoinedSize(tenant, network, destination, writes); size > 0 {
+			collection.SetMapValue(&e.joinCounts, destination, e.joinCounts[destination]+1)
+			if e.joinCounts[destination] > maxSharedJoinCount {
+				cost.segmentSize = size
+			}
+		}
 		collection.SetMapValue(&e.joinedNetworks, destination.networkName, cost.segmentSize > 0)
 	}
 	return cost
 }
 
-// getJoinedSize returns the size of the segments that a binding may encode. network is nil if an earlier operation created it or the port.
+// getJoinedSize returns the size of the segments that a binding may send. network is nil if an earlier operation created it or the port.
 func (e *costEstimator) getJoinedSize(tenant *tenantIndex, network *networkIndex, destination portLocation, writes *tenantWrites) int {
 	if network == nil {
 		return tenant.tableSize + writes.tableSize

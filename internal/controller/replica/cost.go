@@ -10,12 +10,15 @@ import (
 )
 
 const (
-	// fanOutBytesPerNanosecond is the rate at which the replicas together send updates.
+	// fanOutBytesPerNanosecond is the rate at which the replicas together send updates. Only a tenant's own tokens pay for those bytes.
+	// An operator may send what the machines can carry, which admission.CongestionGate finds out.
 	fanOutBytesPerNanosecond = 4
-	// These cover encoding a whole segment, and the time for which it occupies a switch that other tenants share.
+	costPerSpanChange        = 250 * time.Nanosecond
+	// These cover the time for which installing a whole segment occupies a switch that other tenants share.
 	costPerAddedEntry = 4 * time.Microsecond
-	costPerSpanChange = 250 * time.Nanosecond
 	costPerAddedByte  = 10 * time.Nanosecond
+	// A larger fabric has a larger controller, so there a span counts as the same share of referenceHostCount hosts.
+	referenceHostCount = 2000
 	// A tenant's own tokens also pay for each host beyond freeHostCount, or for all while the tenant floods. The price is below that
 	// of a delta, because the changes of a busy network share deltas.
 	costPerHost        = 2 * time.Microsecond
@@ -39,21 +42,29 @@ type commandCharge struct {
 	account                 admission.AccountKey
 	applierCost, fanOutCost time.Duration
 	hostCount               int // Of the widest affected network.
-	isBulk                  bool
+	fabricHostCount         int
+	isBulk, hasPeering      bool
 	createdTenants          []string
 }
 
 // addSegment adds the distribution of a segment's change.
 func (c *commandCharge) addSegment(segment *updatelog.NetworkChange) {
-	c.fanOutCost += time.Duration(segment.GetFanOutSize() / fanOutBytesPerNanosecond)
+	if !c.account.IsTrusted {
+		c.fanOutCost += time.Duration(segment.GetFanOutSize() / fanOutBytesPerNanosecond)
+	}
 	c.fanOutCost += time.Duration(len(segment.JoinedHostIDs)+len(segment.LeftHostIDs)) * costPerSpanChange
 	if segment.Affected {
-		hostCount := segment.SpanSize
+		hostCount := segment.SpanSize * referenceHostCount / max(c.fabricHostCount, referenceHostCount)
 		c.fanOutCost += time.Duration(min(c.hostCount, hostCount)) * costPerFurtherHost
 		c.hostCount = max(c.hostCount, hostCount)
 	}
-	if len(segment.JoinedHostIDs) > 0 {
-		c.fanOutCost += time.Duration(segment.Current.Len())*costPerAddedEntry + time.Duration(segment.Current.Size())*costPerAddedByte
+	if joinedCount := len(segment.JoinedHostIDs); joinedCount > 0 {
+		cost := time.Duration(segment.Current.Len())*costPerAddedEntry + time.Duration(segment.Current.Size())*costPerAddedByte
+		// A peering can be toggled on the same switches. Bindings are spread by the operator, so they occupy the fabric's average one.
+		if !c.hasPeering {
+			cost = cost * time.Duration(joinedCount) / time.Duration(max(c.fabricHostCount, joinedCount))
+		}
+		c.fanOutCost += cost
 	}
 }
 
@@ -74,12 +85,15 @@ func (c *costMeter) measureCommand(state *intent.State, command *intent.Command,
 		c.state, c.chargedWork = state, 0
 	}
 	charge := commandCharge{
-		account:     newAccountKey(admission.ClassWrite, command.Actor, state.GetPayer(command.Actor, command.Operations)),
-		applierCost: time.Duration(state.GetWork() - c.chargedWork),
-		isBulk:      isBulk,
+		account:         newAccountKey(admission.ClassWrite, command.Actor, state.GetPayer(command.Actor, command.Operations)),
+		applierCost:     time.Duration(state.GetWork() - c.chargedWork),
+		isBulk:          isBulk,
+		fabricHostCount: state.CountHosts(),
 	}
 	for index := range command.Operations {
-		if operation := &command.Operations[index]; isCommitted && operation.Type == client.OperationTenantCreate {
+		operation := &command.Operations[index]
+		charge.hasPeering = charge.hasPeering || operation.A != ""
+		if isCommitted && operation.Type == client.OperationTenantCreate {
 			charge.createdTenants = append(charge.createdTenants, operation.Tenant)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/updatelog"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func TestOnlyExpensiveChangesOfTenantTokensArePaced(t *testing.T) {
@@ -30,4 +31,20 @@ func TestEachFurtherNetworkIsChargedForItsHosts(t *testing.T) {
 		charge.addSegment(&updatelog.NetworkChange{Affected: true, SpanSize: hostCount})
 	}
 	require.Equal(t, commandCharge{hostCount: 2000, fanOutCost: 400 * costPerFurtherHost}, charge)
+}
+
+// The region's largest network gains 1,000 ports a second, a third of them on hosts that are new to it.
+func TestScaleOutFitsTheShareOfAnOperator(t *testing.T) {
+	ports := make([]flowtable.Entry, 64_000)
+	for index := range ports {
+		ports[index] = (&flowtable.Port{ID: uint64(index + 1), Bindings: []flowtable.Binding{{HostID: 1}}}).Encode()
+	}
+	segment, _ := flowtable.NewEntrySet(1).Apply(ports, nil)
+	join := &updatelog.NetworkChange{Affected: true, SpanSize: 16_000, JoinedHostIDs: []uint64{2}, Previous: segment, Current: segment}
+	operator := admission.AccountKey{Tenant: "largest", IsTrusted: true}
+	binding, peering := commandCharge{account: operator, fabricHostCount: 30_000}, commandCharge{account: operator, fabricHostCount: 30_000, hasPeering: true}
+	binding.addSegment(join)
+	peering.addSegment(join)
+	require.Less(t, 333*binding.fanOutCost, 10*time.Millisecond)
+	require.Greater(t, peering.fanOutCost, 250*time.Millisecond)
 }

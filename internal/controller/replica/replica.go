@@ -166,6 +166,9 @@ func (r *Replica) Consensus() *consensus.Node { return r.node }
 // Throttle returns the accounts to which the applier charges its work.
 func (r *Replica) Throttle() *admission.Throttle { return &r.costs.throttle }
 
+// IsCongested reports whether a network changes faster than this replica can send the changes to its switches.
+func (r *Replica) IsCongested(networkID uint64) bool { return r.reconciler.IsCongested(networkID) }
+
 // Transport returns the connection to the other replicas. Register handlers before Run.
 func (r *Replica) Transport() *transport.Transport { return r.transport }
 
