@@ -2,6 +2,7 @@ package reconciler
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
@@ -74,17 +75,27 @@ type queueEntry struct {
 	requestTime, dueTime time.Time
 }
 
-type sessionQueue []queueEntry
+// A sessionQueue is a FIFO queue that reuses its array.
+type sessionQueue struct {
+	entries    []queueEntry
+	firstIndex int
+}
 
-// findFirst drops the invalid entries at the front, and returns the first valid one or nil.
+func (q *sessionQueue) addEntry(entry queueEntry) {
+	if q.firstIndex > len(q.entries)/2 {
+		q.entries, q.firstIndex = slices.Delete(q.entries, 0, q.firstIndex), 0
+	}
+	q.entries = append(q.entries, entry)
+}
+
+// findFirst drops the invalid entries at the front, and returns the first valid one or nil. The result is valid until addEntry.
 func (q *sessionQueue) findFirst() *queueEntry {
-	for len(*q) > 0 {
-		first := &(*q)[0]
+	for ; q.firstIndex < len(q.entries); q.firstIndex++ {
+		first := &q.entries[q.firstIndex]
 		if first.generation == first.session.generation {
 			return first
 		}
 		first.session = nil
-		*q = (*q)[1:]
 	}
 	return nil
 }
@@ -122,7 +133,7 @@ func (c *scheduler) enqueueSession(s *session, class deltaClass, now time.Time) 
 	if s.slowTier != nil {
 		queue = &s.slowTier.queue
 	}
-	*queue = append(*queue, queueEntry{s, s.generation, now, now.Add(deltaClasses[class].deferral)})
+	queue.addEntry(queueEntry{s, s.generation, now, now.Add(deltaClasses[class].deferral)})
 }
 
 // findNext returns the entry of the session that may get a delta now and the window for it, or nil.

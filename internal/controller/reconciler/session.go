@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/framing"
 	"norvale.example/fabric/internal/wire/pki"
@@ -23,6 +25,8 @@ const (
 	maxTextLength = 256
 	// A frame of at most maxUnbatchedSize bytes is one TLS record.
 	maxUnbatchedSize = 1 << 10
+	// acknowledgmentFieldNumber is that of SwitchMessage.acknowledgment.
+	acknowledgmentFieldNumber = 3
 )
 
 // A session is the replica's end of one switch stream.
@@ -87,10 +91,10 @@ func (s *session) serve(hello *protocol.Hello) error {
 	if err := s.synchronize(hello); err != nil {
 		return err
 	}
-	for {
-		message, err := s.receiveMessage()
+	for buffer := new(messageBuffer); ; {
+		err := s.receiveIntoBuffer(buffer)
 		if err == nil {
-			err = s.handleMessage(message)
+			err = s.handleMessage(&buffer.message)
 		}
 		if err != nil {
 			return err
@@ -133,14 +137,33 @@ func (s *session) sendDisconnect(cause error) {
 	s.send(&protocol.ReplicaMessage{Disconnect: disconnect})
 }
 
+// A messageBuffer takes an acknowledgment without an allocation.
+type messageBuffer struct {
+	message        protocol.SwitchMessage
+	acknowledgment protocol.Acknowledgment
+}
+
+func (b *messageBuffer) decodeFrame(frame []byte) error {
+	b.message.Reset()
+	if number, _, _ := protowire.ConsumeTag(frame); number == acknowledgmentFieldNumber {
+		b.acknowledgment.Reset()
+		b.message.Acknowledgment = &b.acknowledgment
+	}
+	return b.message.UnmarshalVT(frame)
+}
+
 func (s *session) receiveMessage() (*protocol.SwitchMessage, error) {
+	buffer := new(messageBuffer)
+	return &buffer.message, s.receiveIntoBuffer(buffer)
+}
+
+func (s *session) receiveIntoBuffer(buffer *messageBuffer) error {
 	frame, err := s.reader.ReadFrame()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.reconciler.metrics.receivedMessages.Inc()
-	message := new(protocol.SwitchMessage)
-	return message, message.UnmarshalVT(frame)
+	return buffer.decodeFrame(frame)
 }
 
 // send writes a message without blocking. It is safe for concurrent use. An error ends the session.
