@@ -11,10 +11,12 @@ SYSTEM_TESTS := $(addprefix test-system-,$(notdir $(wildcard test/*)))
 CPU_COUNT := $(shell nproc)
 JOB_COUNT ?= $(shell echo $$(($(CPU_COUNT) < 8 ? 1 : $(CPU_COUNT) / 2)))
 
+# Work without timeouts yields to those clusters, but keeps a quarter of a contended CPU.
+NICE := nice -n 5
+
 ifneq ($(filter lint test test-unit test-system,$(MAKECMDGOALS)),)
 MAKEFLAGS += --jobs=$(JOB_COUNT) --output-sync=target
-# The compiler and the linker yield to the tests of other jobs.
-export GOFLAGS := $(shell go env GOFLAGS) -toolexec=nice
+export GOFLAGS := $(shell go env GOFLAGS) '-toolexec=$(NICE)'
 endif
 
 .PHONY: build test test-unit test-unit-race test-unit-sequential test-system $(SYSTEM_TESTS) download lint lint-go lint-shell generate clean
@@ -31,7 +33,7 @@ test-unit-race: download
 	go test -race -p $$((($(CPU_COUNT) + 7) / 4)) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -vxF "$$(go list ./test/... $(SEQUENTIAL_PACKAGES))")
 
 test-unit-sequential: download
-	nice go test -timeout 30m $(TEST_FLAGS) $(SEQUENTIAL_PACKAGES)
+	$(NICE) go test -timeout 30m $(TEST_FLAGS) $(SEQUENTIAL_PACKAGES)
 
 test-system: $(SYSTEM_TESTS)
 
@@ -51,9 +53,9 @@ lint: lint-go lint-shell
 # The linter's cache holds absolute paths, so checkouts do not share it.
 lint-go: export GOLANGCI_LINT_CACHE := $(CURDIR)/.tools/cache
 lint-go: $(GOLANGCI_LINT) download
-	nice go vet ./...
-	nice $(GOLANGCI_LINT) run --allow-parallel-runners
-	nice $(GOLANGCI_LINT) run --allow-parallel-runners --build-tags faultinject ./internal/platform/faultinject/... ./internal/platform/wallclock/...
+	$(NICE) go vet ./...
+	$(NICE) $(GOLANGCI_LINT) run --allow-parallel-runners
+	$(NICE) $(GOLANGCI_LINT) run --allow-parallel-runners --build-tags faultinject ./internal/platform/faultinject/... ./internal/platform/wallclock/...
 
 lint-shell:
 	shellcheck $(SHELL_SCRIPTS)

@@ -68,7 +68,7 @@ func runInChildProcess(t *testing.T) {
 	t.Helper()
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	// Virtual time does not depend on the CPU share, so the child yields to tests in real time.
-	arguments := []string{os.Args[0], "-test.run=" + pattern, "-test.cpu=1", "-test.v", "-test.timeout=" + simulationTimeout.String()}
+	arguments := []string{"-n5", os.Args[0], "-test.run=" + pattern, "-test.cpu=1", "-test.v", "-test.timeout=" + simulationTimeout.String()}
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") {
 			arguments = append(arguments, "-"+f.Name+"="+f.Value.String())

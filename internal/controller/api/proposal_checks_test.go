@@ -9,10 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestTokenExpiryMustBeAValidTimeInUTC(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTokenExpiryMustBeAValidTimeInUTC)
+}
+
+func testTokenExpiryMustBeAValidTimeInUTC(t *testing.T) {
 	f := newFixture(t)
 	for name, text := range map[string]string{"late": "9999-12-31T23:59:59-05:00", "early": "0000-01-01T00:00:00+05:00"} {
 		token := &client.Token{Name: name, Role: client.RoleJoin, SecretHash: client.HashTokenSecret(name)}
@@ -30,7 +34,10 @@ func (f *fixture) createSpareHost() {
 }
 
 func TestPortCannotBeBoundToAFencedHost(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testPortCannotBeBoundToAFencedHost)
+}
+
+func testPortCannotBeBoundToAFencedHost(t *testing.T) {
 	f := newFixture(t)
 	f.createSpareHost()
 	editPort := func(operationType, host string) []client.Operation {
@@ -56,7 +63,10 @@ func TestPortCannotBeBoundToAFencedHost(t *testing.T) {
 }
 
 func TestDesiredVerdictOfATraceIncludesAFence(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDesiredVerdictOfATraceIncludesAFence)
+}
+
+func testDesiredVerdictOfATraceIncludesAFence(t *testing.T) {
 	f := newFixture(t)
 	f.createSpareHost()
 	for _, port := range []client.Port{{Name: "local", IP: "10.0.0.8", Host: hostName}, {Name: "remote", IP: "10.0.0.9", Host: "spare"}} {
@@ -92,7 +102,10 @@ func TestDesiredVerdictOfATraceIncludesAFence(t *testing.T) {
 }
 
 func TestRouteWithoutABodyRefusesUnknownFields(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRouteWithoutABodyRefusesUnknownFields)
+}
+
+func testRouteWithoutABodyRefusesUnknownFields(t *testing.T) {
 	f := newFixture(t)
 	for body, expectedStatus := range map[string]int{"": 200, "{}": 200, "\n": 200, `{"dry_run":true}`: 400} {
 		assert.Equal(t, expectedStatus, f.send(f.Token, http.MethodPost, "/v1/sessions", body).status, body)
@@ -100,7 +113,10 @@ func TestRouteWithoutABodyRefusesUnknownFields(t *testing.T) {
 }
 
 func TestFencedHostIsEvaluatedWhenTheTransactionIsApplied(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testFencedHostIsEvaluatedWhenTheTransactionIsApplied)
+}
+
+func testFencedHostIsEvaluatedWhenTheTransactionIsApplied(t *testing.T) {
 	f := newFixture(t)
 	f.createSpareHost()
 	move := []client.Operation{{Type: client.OperationPortMove, Tenant: "acme", Name: "acme-port", Host: "spare"}}

@@ -24,9 +24,9 @@ func (c *cluster) applyOnOneReplica(index int, operation client.Operation) {
 }
 
 func TestReplicaThatDiffersFromMajorityStopsAndRejoins(t *testing.T) {
+	t.Parallel()
 	for _, level := range []int{intent.Level3, intent.Level4} {
-		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
-			t.Parallel()
+		testutil.SimulateSubtest(t, fmt.Sprint("level ", level), func(t *testing.T) {
 			c := startCluster(t, 3, intent.NewStateAtLevel(level))
 			c.commit(listTopology()...)
 			c.stops[1]()
@@ -53,7 +53,10 @@ func TestReplicaThatDiffersFromMajorityStopsAndRejoins(t *testing.T) {
 }
 
 func TestDisputedLeaderDoesNotWinByItsSnapshot(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDisputedLeaderDoesNotWinByItsSnapshot)
+}
+
+func testDisputedLeaderDoesNotWinByItsSnapshot(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.commit(listTopology()...)
 	c.stops[2]()
@@ -85,7 +88,10 @@ func TestDisputedLeaderDoesNotWinByItsSnapshot(t *testing.T) {
 }
 
 func TestSourceRemembersItsCopyAcrossRestartsUntilAllVotersAgree(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testSourceRemembersItsCopyAcrossRestartsUntilAllVotersAgree)
+}
+
+func testSourceRemembersItsCopyAcrossRestartsUntilAllVotersAgree(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.commit(listTopology()...)
 	c.stops[2]()

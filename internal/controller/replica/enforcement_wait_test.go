@@ -15,7 +15,10 @@ import (
 )
 
 func TestPendingAndUnknownVersionsDelayNoOtherResult(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testPendingAndUnknownVersionsDelayNoOtherResult)
+}
+
+func testPendingAndUnknownVersionsDelayNoOtherResult(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	s := c.startSwitch("h2", 0)
@@ -62,7 +65,10 @@ func (*limitedMeter) ChargeWork(context.Context, time.Duration) {}
 func (*limitedMeter) SetDependencyCount(count int) bool         { return count == 0 }
 
 func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements)
+}
+
+func testQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	pendingVersions := c.commitRuleBatch("blue", 2*status.MaxVersionsPerLock+1)
@@ -97,7 +103,10 @@ func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
 }
 
 func TestQueryWithoutMemoryWaitsUntilEnforcementOrTimeout(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testQueryWithoutMemoryWaitsUntilEnforcementOrTimeout)
+}
+
+func testQueryWithoutMemoryWaitsUntilEnforcementOrTimeout(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	s := c.startSwitch("h2", 0)

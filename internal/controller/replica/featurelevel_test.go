@@ -17,7 +17,10 @@ import (
 )
 
 func TestRaisingTheLevelEndsTheStreamOfAnOlderSwitch(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRaisingTheLevelEndsTheStreamOfAnOlderSwitch)
+}
+
+func testRaisingTheLevelEndsTheStreamOfAnOlderSwitch(t *testing.T) {
 	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level3))
 	c.commit(listTopology()...)
 	old := c.newSwitch("h0")

@@ -34,14 +34,20 @@ func (c *cluster) enrollHost() (minTableVersion uint64) {
 }
 
 func TestSpareThatEnrolledAtLevel1OutdatesTheFormerTable(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testSpareThatEnrolledAtLevel1OutdatesTheFormerTable)
+}
+
+func testSpareThatEnrolledAtLevel1OutdatesTheFormerTable(t *testing.T) {
 	const formerVersion uint64 = 1
 	c := startCluster(t, 1, buildStateAtLevel(t, intent.Level1, listTopology(), []client.Operation{{Type: client.OperationHostEnroll, Name: "h2"}}))
 	require.Greater(t, c.enrollHost(), formerVersion)
 }
 
 func TestInstallationIsRecordedAtTheFirstStreamAfterTheRaise(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testInstallationIsRecordedAtTheFirstStreamAfterTheRaise)
+}
+
+func testInstallationIsRecordedAtTheFirstStreamAfterTheRaise(t *testing.T) {
 	c := startCluster(t, 1, buildStateAtLevel(t, intent.Level2, listTopology()))
 	s := c.startInstallation(1, 1, 0)
 	stopAcknowledgments := acknowledgeDeltas(t, s)
@@ -54,14 +60,20 @@ func TestInstallationIsRecordedAtTheFirstStreamAfterTheRaise(t *testing.T) {
 }
 
 func TestKnownBugThirdEnrollmentDiscardsTableOfLevel2(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testKnownBugThirdEnrollmentDiscardsTableOfLevel2)
+}
+
+func testKnownBugThirdEnrollmentDiscardsTableOfLevel2(t *testing.T) {
 	const tableVersion = 1
 	c := startCluster(t, 1, buildStateAtLevel(t, intent.Level2, listTopology()))
 	testutil.ExpectKnownBug(t, "enrollment-discards-current-table", c.enrollAfterRestart() <= tableVersion)
 }
 
 func TestRestartedReplicaOutdatesTheTableOfARejectedFormerMachine(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestartedReplicaOutdatesTheTableOfARejectedFormerMachine)
+}
+
+func testRestartedReplicaOutdatesTheTableOfARejectedFormerMachine(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	former := c.startInstallation(1, 1, 0)
@@ -81,7 +93,10 @@ func TestRestartedReplicaOutdatesTheTableOfARejectedFormerMachine(t *testing.T) 
 }
 
 func TestFirstDeltaAfterAnEnrollmentFollowsTheRecordOfItsInstallation(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testFirstDeltaAfterAnEnrollmentFollowsTheRecordOfItsInstallation)
+}
+
+func testFirstDeltaAfterAnEnrollmentFollowsTheRecordOfItsInstallation(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	c.enrollHost()
@@ -92,7 +107,10 @@ func TestFirstDeltaAfterAnEnrollmentFollowsTheRecordOfItsInstallation(t *testing
 }
 
 func TestKnownBugFirstDeltaAfterAnEnrollmentAwaitsCommits(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testKnownBugFirstDeltaAfterAnEnrollmentAwaitsCommits)
+}
+
+func testKnownBugFirstDeltaAfterAnEnrollmentAwaitsCommits(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	c.enrollHost()
@@ -101,7 +119,10 @@ func TestKnownBugFirstDeltaAfterAnEnrollmentAwaitsCommits(t *testing.T) {
 }
 
 func TestEnrollmentAfterARestartOutdatesTheFormerTableOfLevel1(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEnrollmentAfterARestartOutdatesTheFormerTableOfLevel1)
+}
+
+func testEnrollmentAfterARestartOutdatesTheFormerTableOfLevel1(t *testing.T) {
 	const formerVersion uint64 = 1
 	require.Greater(t, startCluster(t, 1, buildStateAtLevel(t, intent.Level1, listTopology())).enrollAfterRestart(), formerVersion)
 }

@@ -71,7 +71,10 @@ func acknowledgeDeltas(t *testing.T, s *protocoltest.Switch) (stop func()) {
 }
 
 func TestClonesOnTwoReplicasKeepTheHostPendingUntilItEnrolls(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testClonesOnTwoReplicasKeepTheHostPendingUntilItEnrolls)
+}
+
+func testClonesOnTwoReplicasKeepTheHostPendingUntilItEnrolls(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.commit(listTopology()...)
 	acknowledgeDeltas(t, c.startProcess("h2", 1, 1))
@@ -86,7 +89,10 @@ func TestClonesOnTwoReplicasKeepTheHostPendingUntilItEnrolls(t *testing.T) {
 }
 
 func TestClonesThatReplaceEachOtherOnOneReplicaAreDetected(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testClonesThatReplaceEachOtherOnOneReplicaAreDetected)
+}
+
+func testClonesThatReplaceEachOtherOnOneReplicaAreDetected(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	version := c.commit(newAllowRule("red", "allow"))
@@ -98,7 +104,10 @@ func TestClonesThatReplaceEachOtherOnOneReplicaAreDetected(t *testing.T) {
 }
 
 func TestRestartIsNotADuplicateAndOnlyAnUnclosedStreamSetsTheDetail(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestartIsNotADuplicateAndOnlyAnUnclosedStreamSetsTheDetail)
+}
+
+func testRestartIsNotADuplicateAndOnlyAnUnclosedStreamSetsTheDetail(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	version := c.commit(listTopology()...)
 	closed := c.startProcess("h3", 1, 0)
@@ -120,9 +129,9 @@ func TestRestartIsNotADuplicateAndOnlyAnUnclosedStreamSetsTheDetail(t *testing.T
 }
 
 func TestDivergedSwitchKeepsItsTableAndEveryVersionPending(t *testing.T) {
+	t.Parallel()
 	for name, versionOffset := range map[string]uint64{"reused version": 0, "version ahead": 2} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			c := startCluster(t, 1, nil)
 			c.commit(listTopology()...)
 			s := c.startSwitch("h2", 0)
@@ -152,7 +161,10 @@ func TestDivergedSwitchKeepsItsTableAndEveryVersionPending(t *testing.T) {
 }
 
 func TestReplicaWithoutAQuorumAnswersOutdatedAndRetiredSwitches(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testReplicaWithoutAQuorumAnswersOutdatedAndRetiredSwitches)
+}
+
+func testReplicaWithoutAQuorumAnswersOutdatedAndRetiredSwitches(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.commit(listTopology()...)
 	rolledBack, retired := c.startSwitch("h2", 0), c.startSwitch("h0", 0)
@@ -182,7 +194,10 @@ func TestReplicaWithoutAQuorumAnswersOutdatedAndRetiredSwitches(t *testing.T) {
 }
 
 func TestTableAheadOfTheReplicaIsRetiredOnlyByACurrentState(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTableAheadOfTheReplicaIsRetiredOnlyByACurrentState)
+}
+
+func testTableAheadOfTheReplicaIsRetiredOnlyByACurrentState(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	fault := intent.MachineFault{HostName: "h0", Reason: intent.ReasonDiverged, InstalledVersion: 100}
@@ -198,7 +213,10 @@ func TestTableAheadOfTheReplicaIsRetiredOnlyByACurrentState(t *testing.T) {
 }
 
 func TestMachineAtAWrongAddressIsAwaitedOnlyOnceAnotherAcknowledgesForIt(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMachineAtAWrongAddressIsAwaitedOnlyOnceAnotherAcknowledgesForIt)
+}
+
+func testMachineAtAWrongAddressIsAwaitedOnlyOnceAnotherAcknowledgesForIt(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	s := c.startSwitch("h2", 0)
@@ -217,7 +235,10 @@ func TestMachineAtAWrongAddressIsAwaitedOnlyOnceAnotherAcknowledgesForIt(t *test
 }
 
 func TestRaisedClusterCommitsAttributesAndRefusesOldSwitches(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRaisedClusterCommitsAttributesAndRefusesOldSwitches)
+}
+
+func testRaisedClusterCommitsAttributesAndRefusesOldSwitches(t *testing.T) {
 	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level3))
 	c.commit(listTopology()...)
 	setLevel3 := func(hello *protocol.Hello) { hello.FeatureLevel = intent.Level3 }

@@ -36,7 +36,10 @@ func startWithLateHost(t *testing.T) *cluster {
 }
 
 func TestUnregisteredMachineIsFencedOnlyAfterAFence(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testUnregisteredMachineIsFencedOnlyAfterAFence)
+}
+
+func testUnregisteredMachineIsFencedOnlyAfterAFence(t *testing.T) {
 	c := startWithLateHost(t)
 	require.False(t, c.replicas[0].ListUnregisteredMachines()[0].Fenced)
 	for _, operationType := range []string{client.OperationHostFence, client.OperationHostUnfence} {
@@ -46,7 +49,10 @@ func TestUnregisteredMachineIsFencedOnlyAfterAFence(t *testing.T) {
 }
 
 func TestRestoreReportsARuleThatOnlyAnUnregisteredMachineLacks(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreReportsARuleThatOnlyAnUnregisteredMachineLacks)
+}
+
+func testRestoreReportsARuleThatOnlyAnUnregisteredMachineLacks(t *testing.T) {
 	c := startWithLateHost(t)
 	var report client.RestoreReport
 	testutil.WaitUntil(t, "h2 and late answer", func() bool {
@@ -56,7 +62,10 @@ func TestRestoreReportsARuleThatOnlyAnUnregisteredMachineLacks(t *testing.T) {
 }
 
 func TestRestoreOmitsAPortThatMovedBeforeTheBackup(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreOmitsAPortThatMovedBeforeTheBackup)
+}
+
+func testRestoreOmitsAPortThatMovedBeforeTheBackup(t *testing.T) {
 	restored := buildState(t, listTopology(), []client.Operation{{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h3"}})
 	restored.AdvanceForRestore(time.Now())
 	c := startCluster(t, 1, restored)
@@ -66,7 +75,10 @@ func TestRestoreOmitsAPortThatMovedBeforeTheBackup(t *testing.T) {
 }
 
 func TestEnrollmentDuringAHoldOutdatesATableBeforeASpareOfAnEarlierLevel(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEnrollmentDuringAHoldOutdatesATableBeforeASpareOfAnEarlierLevel)
+}
+
+func testEnrollmentDuringAHoldOutdatesATableBeforeASpareOfAnEarlierLevel(t *testing.T) {
 	restored, enrollment := intent.NewStateAtLevel(intent.Level2), []client.Operation{{Type: client.OperationHostEnroll, Name: "h2"}}
 	for _, operations := range [][]client.Operation{listTopology(), slices.Clone(enrollment)} {
 		_, err := restored.Apply(&intent.Command{Actor: intent.SystemActor, Operations: operations})
@@ -83,8 +95,7 @@ func TestHostChangesDuringAHoldKeepTheVersionMarkOfASpare(t *testing.T) {
 	update := client.Operation{Type: client.OperationHostUpdate, Name: "h2", TunnelAddress: "127.0.0.1:7000", FormerMachineStopped: true}
 	for _, level := range []int{intent.Level1, intent.Level2} {
 		for name, changes := range map[string][]client.Operation{"none": nil, "enrollment": {enrollment}, "address": {update}} {
-			t.Run(fmt.Sprintf("level=%d,change=%s", level, name), func(t *testing.T) {
-				t.Parallel()
+			testutil.SimulateSubtest(t, fmt.Sprintf("level=%d,change=%s", level, name), func(t *testing.T) {
 				restored := intent.NewStateAtLevel(level)
 				for _, operations := range [][]client.Operation{listTopology(), {enrollment}, {newAllowRule("red", "later")}} {
 					_, err := restored.Apply(&intent.Command{Actor: intent.SystemActor, Operations: operations})
@@ -106,7 +117,10 @@ func TestHostChangesDuringAHoldKeepTheVersionMarkOfASpare(t *testing.T) {
 }
 
 func TestRestoreListsAPortThatReturnedToAHostWithAnOutdatedTable(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreListsAPortThatReturnedToAHostWithAnOutdatedTable)
+}
+
+func testRestoreListsAPortThatReturnedToAHostWithAnOutdatedTable(t *testing.T) {
 	buildMove := func(host string) []client.Operation {
 		return []client.Operation{{Type: client.OperationPortMove, Tenant: "blue", Name: "p0", Host: host}}
 	}
@@ -121,7 +135,10 @@ func TestRestoreListsAPortThatReturnedToAHostWithAnOutdatedTable(t *testing.T) {
 }
 
 func TestRestoreOmitsAPortThatMovedBeforeTheBackupAndChangedDuringTheHold(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreOmitsAPortThatMovedBeforeTheBackupAndChangedDuringTheHold)
+}
+
+func testRestoreOmitsAPortThatMovedBeforeTheBackupAndChangedDuringTheHold(t *testing.T) {
 	move := []client.Operation{{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h3"}}
 	update := []client.Operation{{Type: client.OperationPortUpdate, Tenant: "red", Name: "p2", Limits: &client.PortLimits{BitsPerSecond: 1e9}}}
 	restored := buildState(t, listTopology(), move)
@@ -150,7 +167,10 @@ func startWithDeletedPort(t *testing.T) *cluster {
 }
 
 func TestRestoreOmitsAPortThatWasDeletedBeforeTheBackup(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreOmitsAPortThatWasDeletedBeforeTheBackup)
+}
+
+func testRestoreOmitsAPortThatWasDeletedBeforeTheBackup(t *testing.T) {
 	c := startWithDeletedPort(t)
 	answerQueries(t, c.connectSwitchWithCommitProof(buildState(t, listTopology()), "h2"))
 	_, ports := c.waitForReport("h2")
@@ -158,7 +178,10 @@ func TestRestoreOmitsAPortThatWasDeletedBeforeTheBackup(t *testing.T) {
 }
 
 func TestRestoreListsAPortOfAnOutdatedTableThatIsDeletedDuringTheHold(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreListsAPortOfAnOutdatedTableThatIsDeletedDuringTheHold)
+}
+
+func testRestoreListsAPortOfAnOutdatedTableThatIsDeletedDuringTheHold(t *testing.T) {
 	c := startWithDeletedPort(t)
 	answerQueries(t, c.connectSwitchWithCommitProof(buildState(t, listTopology()), "h0"))
 	c.commit(client.Operation{Type: client.OperationPortDelete, Tenant: "blue", Name: "p0"})
@@ -167,7 +190,10 @@ func TestRestoreListsAPortOfAnOutdatedTableThatIsDeletedDuringTheHold(t *testing
 }
 
 func TestKnownBugRestoreListsADeletedPortOfATableWithoutAHash(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testKnownBugRestoreListsADeletedPortOfATableWithoutAHash)
+}
+
+func testKnownBugRestoreListsADeletedPortOfATableWithoutAHash(t *testing.T) {
 	c := startWithDeletedPort(t)
 	answerQueries(t, c.connectLostSwitch(buildState(t, listTopology()), "h2", 0))
 	_, ports := c.waitForReport("h2")

@@ -41,7 +41,10 @@ func (c *cluster) waitForReport(hostNames ...string) (impacts []client.HostImpac
 }
 
 func TestRestoreReportsTheRulesOfANetworkWhoseSwitchesAreDown(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreReportsTheRulesOfANetworkWhoseSwitchesAreDown)
+}
+
+func testRestoreReportsTheRulesOfANetworkWhoseSwitchesAreDown(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, append(listTopology(), newAllowRule("red", "revoked"), newAllowRule("blue", "unchanged")),
 		client.Operation{Type: client.OperationRuleDelete, Tenant: "red", Name: "revoked"})
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
@@ -51,7 +54,10 @@ func TestRestoreReportsTheRulesOfANetworkWhoseSwitchesAreDown(t *testing.T) {
 }
 
 func TestMachineThatOnlyAnotherTableNamesIsAwaitedUntilItsDecommissioning(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMachineThatOnlyAnotherTableNamesIsAwaitedUntilItsDecommissioning)
+}
+
+func testMachineThatOnlyAnotherTableNamesIsAwaitedUntilItsDecommissioning(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
 	impacts, _ := c.waitForReport("h0")
@@ -67,7 +73,10 @@ func TestMachineThatOnlyAnotherTableNamesIsAwaitedUntilItsDecommissioning(t *tes
 }
 
 func TestEnrollingAgainAndRepeatingTheMoveEndsTheWarnings(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEnrollingAgainAndRepeatingTheMoveEndsTheWarnings)
+}
+
+func testEnrollingAgainAndRepeatingTheMoveEndsTheWarnings(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
 	_, ports := c.waitForReport("h0")
@@ -84,7 +93,10 @@ func TestEnrollingAgainAndRepeatingTheMoveEndsTheWarnings(t *testing.T) {
 }
 
 func TestQueryReachesASwitchThatHasAHalfOpenStream(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testQueryReachesASwitchThatHasAHalfOpenStream)
+}
+
+func testQueryReachesASwitchThatHasAHalfOpenStream(t *testing.T) {
 	c, lost := startRestoredCluster(t, 3, listTopology(), lateHostOperations...)
 	c.connectLostSwitch(lost, "h0", 0).ReceiveUntil(hasHold)
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 1))
@@ -97,7 +109,10 @@ func TestQueryReachesASwitchThatHasAHalfOpenStream(t *testing.T) {
 }
 
 func TestRetriesWithAShortTimeoutShareOneRestoreReport(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRetriesWithAShortTimeoutShareOneRestoreReport)
+}
+
+func testRetriesWithAShortTimeoutShareOneRestoreReport(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	c.connectLostSwitch(lost, "h0", 0).ReceiveUntil(hasHold) // It stays silent.
 	testutil.WaitUntil(t, "a retry gets the report", func() bool {
@@ -109,7 +124,10 @@ func TestRetriesWithAShortTimeoutShareOneRestoreReport(t *testing.T) {
 }
 
 func TestRestoreReportsTheRulesOfANetworkWithoutHosts(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreReportsTheRulesOfANetworkWithoutHosts)
+}
+
+func testRestoreReportsTheRulesOfANetworkWithoutHosts(t *testing.T) {
 	unbind := client.Operation{Type: client.OperationPortUnbind, Tenant: "red", Name: "p2"}
 	c, _ := startRestoredCluster(t, 1, append(listTopology(), newAllowRule("red", "revoked"), unbind), lateHostOperations...)
 	var report client.RestoreReport
@@ -118,7 +136,10 @@ func TestRestoreReportsTheRulesOfANetworkWithoutHosts(t *testing.T) {
 }
 
 func TestRestoreReportKeepsThePortsOfASwitchThatBecameSilent(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreReportKeepsThePortsOfASwitchThatBecameSilent)
+}
+
+func testRestoreReportKeepsThePortsOfASwitchThatBecameSilent(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	s := c.connectLostSwitch(lost, "h0", 0)
 	answerQueries(t, s)
@@ -131,7 +152,10 @@ func TestRestoreReportKeepsThePortsOfASwitchThatBecameSilent(t *testing.T) {
 }
 
 func TestMachineThatEnrollsDuringTheHoldKeepsItsIDAndAwaitsTheRestore(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMachineThatEnrollsDuringTheHoldKeepsItsIDAndAwaitsTheRestore)
+}
+
+func testMachineThatEnrollsDuringTheHoldKeepsItsIDAndAwaitsTheRestore(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
 	c.waitForReport("h0")
@@ -153,7 +177,10 @@ func TestRaisingTheLevelGivesRefusedMachinesTimeToDial(t *testing.T) {
 }
 
 func TestMachineThatAPortHasLeftIsAwaited(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMachineThatAPortHasLeftIsAwaited)
+}
+
+func testMachineThatAPortHasLeftIsAwaited(t *testing.T) {
 	moveBack := client.Operation{Type: client.OperationPortMove, Tenant: "blue", Name: "p1", Host: "h1"}
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	_, err := lost.Apply(&intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{moveBack}})
@@ -164,7 +191,10 @@ func TestMachineThatAPortHasLeftIsAwaited(t *testing.T) {
 }
 
 func TestSwitchWithAnExpiredCertificateBlocksTheRelease(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testSwitchWithAnExpiredCertificateBlocksTheRelease)
+}
+
+func testSwitchWithAnExpiredCertificateBlocksTheRelease(t *testing.T) {
 	c, _ := startRestoredCluster(t, 1, listTopology(), client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h0"})
 	expired := c.newSwitch("h0")
 	expired.ReplaceCertificate(c.authority, -time.Hour)
@@ -176,7 +206,10 @@ func TestSwitchWithAnExpiredCertificateBlocksTheRelease(t *testing.T) {
 }
 
 func TestHostWithReportedPortsBlocksTheReleaseOnARestartedReplica(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testHostWithReportedPortsBlocksTheReleaseOnARestartedReplica)
+}
+
+func testHostWithReportedPortsBlocksTheReleaseOnARestartedReplica(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h0"})
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
 	c.waitForReport("h0")
@@ -188,7 +221,10 @@ func TestHostWithReportedPortsBlocksTheReleaseOnARestartedReplica(t *testing.T) 
 }
 
 func TestMachineCannotEnrollUnderTheIDOfItsPredecessorDuringTheHold(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMachineCannotEnrollUnderTheIDOfItsPredecessorDuringTheHold)
+}
+
+func testMachineCannotEnrollUnderTheIDOfItsPredecessorDuringTheHold(t *testing.T) {
 	retirement := []client.Operation{{Type: client.OperationHostFence, Name: "h3"}, {Type: client.OperationHostDecommission, Name: "h3"}}
 	enrollment := client.Operation{Type: client.OperationHostEnroll, Name: "h3", TunnelAddress: "127.0.0.1:6084"}
 	move := client.Operation{Type: client.OperationPortMove, Tenant: "blue", Name: "p1", Host: "h3"}
@@ -219,7 +255,10 @@ func (c *cluster) connectEmptySwitch(hostName string, hasTAPDevices bool) {
 }
 
 func TestOtherTablesDescribeThePortsOfASwitchWithoutATable(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testOtherTablesDescribeThePortsOfASwitchWithoutATable)
+}
+
+func testOtherTablesDescribeThePortsOfASwitchWithoutATable(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), client.Operation{
 		Type: client.OperationPortCreate, Tenant: "blue", Port: &client.Port{Name: "late", Network: "main", Host: "h1"},
 	})
@@ -236,7 +275,10 @@ func TestOtherTablesDescribeThePortsOfASwitchWithoutATable(t *testing.T) {
 }
 
 func TestEmptyTableReplacesNoCollectedTable(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEmptyTableReplacesNoCollectedTable)
+}
+
+func testEmptyTableReplacesNoCollectedTable(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), createPortOnH2)
 	s := c.connectLostSwitch(lost, "h2", 0)
 	answerQueries(t, s)
@@ -256,7 +298,10 @@ func TestEmptyTableReplacesNoCollectedTable(t *testing.T) {
 }
 
 func TestSwitchWithDevicesButNoTableBlocksTheRelease(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testSwitchWithDevicesButNoTableBlocksTheRelease)
+}
+
+func testSwitchWithDevicesButNoTableBlocksTheRelease(t *testing.T) {
 	c, _ := startRestoredCluster(t, 1, listTopology(), createPortOnH2)
 	c.connectEmptySwitch("h2", true)
 	c.connectEmptySwitch("h3", false)
@@ -267,7 +312,10 @@ func TestSwitchWithDevicesButNoTableBlocksTheRelease(t *testing.T) {
 }
 
 func TestTableOfAnUnregisteredMachineOutlastsItsEnrollmentUnderANewID(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTableOfAnUnregisteredMachineOutlastsItsEnrollmentUnderANewID)
+}
+
+func testTableOfAnUnregisteredMachineOutlastsItsEnrollmentUnderANewID(t *testing.T) {
 	restored, lost := intent.NewStateAtLevel(intent.Level2), buildState(t, listTopology(), lateHostOperations)
 	_, err := restored.Apply(&intent.Command{Actor: intent.SystemActor, Operations: listTopology()})
 	require.NoError(t, err)
@@ -303,7 +351,10 @@ func (c *cluster) connectUnregisteredSwitch(lost *intent.State, hostName string)
 }
 
 func TestUnregisteredMachineReceivesLaterReplicaLists(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testUnregisteredMachineReceivesLaterReplicaLists)
+}
+
+func testUnregisteredMachineReceivesLaterReplicaLists(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	s := c.newUnregisteredSwitch(lost, "late")
 	s.Connect(c.members[0].SwitchAddress)
@@ -325,7 +376,10 @@ func TestUnregisteredMachineReceivesLaterReplicaLists(t *testing.T) {
 
 // The former cluster can still change a table between two connections.
 func TestTableOfAnUnregisteredMachineIsReadAgain(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTableOfAnUnregisteredMachineIsReadAgain)
+}
+
+func testTableOfAnUnregisteredMachineIsReadAgain(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations[0])
 	s := c.connectUnregisteredSwitch(lost, "late")
 	testutil.WaitUntil(t, "the machine answers", func() bool {
