@@ -34,7 +34,10 @@ func startAPIServer(t *testing.T, opened *testReplica, config replica.Config) *h
 }
 
 func TestDisputedReplicaRefusesReads(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDisputedReplicaRefusesReads)
+}
+
+func testDisputedReplicaRefusesReads(t *testing.T) {
 	var server *httptest.Server
 	causeDispute := startReplicaPair(t, "secret", func(opened *testReplica, config replica.Config) {
 		server = startAPIServer(t, opened, config)
@@ -87,7 +90,10 @@ func TestDisputedReplicaRefusesReads(t *testing.T) {
 }
 
 func TestDisputedReplicaGivesAStaleBackup(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDisputedReplicaGivesAStaleBackup)
+}
+
+func testDisputedReplicaGivesAStaleBackup(t *testing.T) {
 	var server *httptest.Server
 	causeDispute := startReplicaPair(t, "secret", func(opened *testReplica, config replica.Config) {
 		server = startAPIServer(t, opened, config)

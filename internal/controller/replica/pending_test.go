@@ -127,6 +127,7 @@ func (f *pendingFixture) checkAgreement() {
 	}
 	require.Equal(f.t, expectedChanges, actualChanges)
 	require.Equal(f.t, expectedOldest, actualOldest)
+	time.Sleep(time.Millisecond) // A pending version must have an age.
 	gauges := f.readGauges()
 	require.EqualValues(f.t, len(expectedOldest), gauges["fabric_pending_hosts"])
 	require.Equal(f.t, len(expectedOldest) > 0, gauges["fabric_oldest_pending_seconds"] > 0)
@@ -147,10 +148,10 @@ func isTenantDeletion(operation client.Operation) bool {
 }
 
 func TestPendingListsAgreeWithEnforcement(t *testing.T) {
+	t.Parallel()
 	const archiveSeed = 3 // Its versions leave the window before the first restart, and none expires with its tenant.
 	for seed := range uint64(4) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
+		testutil.SimulateSubtest(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			f := startPendingFixture(t, nil, map[uint64]uint64{})
 			generator, random := intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 1))
 			for commitCount := 1; commitCount <= 300; {
@@ -182,6 +183,10 @@ func TestPendingListsAgreeWithEnforcement(t *testing.T) {
 }
 
 func TestPendingVersionKeepsItsAgeAfterRestart(t *testing.T) {
+	testutil.Simulate(t, testPendingVersionKeepsItsAgeAfterRestart)
+}
+
+func testPendingVersionKeepsItsAgeAfterRestart(t *testing.T) {
 	f := startPendingFixture(t, nil, nil)
 	command := intent.Command{Actor: intent.SystemActor, Time: time.Now().Add(-time.Hour), IdempotencyKey: "key", Operations: listTopology()}
 	version, err := retryUntilAvailable(t, func() (uint64, error) { return f.replicas[0].Commit(t.Context(), command) })
@@ -201,7 +206,10 @@ func TestPendingVersionKeepsItsAgeAfterRestart(t *testing.T) {
 }
 
 func TestVersionStaysPendingAfterItLeavesTheHistoryWindow(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testVersionStaysPendingAfterItLeavesTheHistoryWindow)
+}
+
+func testVersionStaysPendingAfterItLeavesTheHistoryWindow(t *testing.T) {
 	f := startPendingFixture(t, nil, map[uint64]uint64{})
 	replica, firstVersion := f.replicas[0], f.commit(listTopology()...)
 	for _, host := range f.listHosts() {
@@ -233,7 +241,10 @@ func (f *pendingFixture) advanceWindowTo(version uint64) {
 }
 
 func TestPendingListHasEveryVersionBeforeTheHistoryWindow(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testPendingListHasEveryVersionBeforeTheHistoryWindow)
+}
+
+func testPendingListHasEveryVersionBeforeTheHistoryWindow(t *testing.T) {
 	f := startPendingFixture(t, nil, map[uint64]uint64{})
 	versions := []uint64{f.commit(listTopology()...)}
 	for index := range status.MaxPendingChangeCount + 10 {
@@ -252,7 +263,10 @@ func TestPendingListHasEveryVersionBeforeTheHistoryWindow(t *testing.T) {
 
 // The archive drops the entries of a tenant when it gets the tenant's deletion.
 func TestPendingListHasVersionsWithoutAHistoryEntry(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testPendingListHasVersionsWithoutAHistoryEntry)
+}
+
+func testPendingListHasVersionsWithoutAHistoryEntry(t *testing.T) {
 	f := startPendingFixture(t, nil, map[uint64]uint64{})
 	firstVersion := f.commit(listTopology()...)
 	for _, host := range f.listHosts() {
@@ -270,9 +284,9 @@ func TestPendingListHasVersionsWithoutAHistoryEntry(t *testing.T) {
 }
 
 func TestMachineFaultKeepsEarlierVersionsListedAndItsAgeAfterARestart(t *testing.T) {
+	t.Parallel()
 	for _, reason := range []string{intent.ReasonDiverged, intent.ReasonDuplicate} {
-		t.Run(reason, func(t *testing.T) {
-			t.Parallel()
+		testutil.SimulateSubtest(t, reason, func(t *testing.T) {
 			state, commitTime := intent.NewState(), time.Now().Add(-time.Hour)
 			for _, operations := range [][]client.Operation{listTopology(), {newAllowRule("blue", "first")}, {newAllowRule("red", "second")}} {
 				_, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Time: commitTime, Operations: operations})
@@ -299,7 +313,10 @@ func TestMachineFaultKeepsEarlierVersionsListedAndItsAgeAfterARestart(t *testing
 }
 
 func TestPendingListHasEarlierVersionsAfterAHostReturnsToAFormerAddress(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testPendingListHasEarlierVersionsAfterAHostReturnsToAFormerAddress)
+}
+
+func testPendingListHasEarlierVersionsAfterAHostReturnsToAFormerAddress(t *testing.T) {
 	for _, hasAcknowledged := range []bool{false, true} {
 		f := startPendingFixture(t, nil, map[uint64]uint64{})
 		f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "before-hosts"})
