@@ -26,8 +26,8 @@ const (
 	EmulatorCommand = "emulate"
 	// maxEmulatorProcessorCount is about the number of processors that one network poller keeps busy.
 	maxEmulatorProcessorCount = 6
-	// maxStartingHostCount keeps the start-up from being a reconnection storm, which a workload causes on purpose.
-	maxStartingHostCount = 256
+	// maxStartingHostCount, of each emulator, keeps the start-up from being a reconnection storm, which a workload causes on purpose.
+	maxStartingHostCount = 32
 )
 
 // An Emulator is a process that runs some of this shard's emulated hosts.
@@ -112,17 +112,17 @@ func (cluster *Cluster) startEmulator(switches []*Switch, processorCount int) er
 }
 
 // startEmulatedHosts returns when the local emulated hosts among switches have synchronized.
-func startEmulatedHosts(ctx context.Context, switches []*Switch) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxStartingHostCount)
-	for _, s := range switches {
-		if s.Emulated != nil && ctx.Err() == nil {
-			group.Go(func() error {
-				return errors.Join(s.StartEmulated(false), s.Emulated.emulator.WaitForResync(ctx, s.Index))
-			})
+func (cluster *Cluster) startEmulatedHosts(ctx context.Context, switches []*Switch) error {
+	return forEach(cluster.Emulators, func(e *Emulator) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(maxStartingHostCount)
+		for _, s := range switches {
+			if s.Emulated != nil && s.Emulated.emulator == e && ctx.Err() == nil {
+				group.Go(func() error { return errors.Join(s.StartEmulated(false), e.WaitForResync(ctx, s.Index)) })
+			}
 		}
-	}
-	return group.Wait()
+		return group.Wait()
+	})
 }
 
 // StartEmulated starts a local emulated host, unless it is running.

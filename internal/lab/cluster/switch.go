@@ -55,7 +55,7 @@ func (cluster *Cluster) StartSwitches(ctx context.Context, switches []*Switch) e
 	if err := forEach(ListRealSwitches(switches), (*Switch).Start); err != nil {
 		return err
 	}
-	if err := startEmulatedHosts(ctx, switches); err != nil || cluster.config.ShardIndex != 0 {
+	if err := cluster.startEmulatedHosts(ctx, switches); err != nil || cluster.config.ShardIndex != 0 {
 		return err
 	}
 	return cluster.WaitForVersion(ctx, switches, 0)
