@@ -3,12 +3,12 @@
 `/v1/pending` omitted versions that were not enforced.
 
 - **Status:** partly fixed
-- **Remains:** Of the versions that have expired from the history's archive, `/v1/pending` has only those that the replica saw pending and each network's last change, so it can omit the oldest.
+- **Remains:** After a restart of all replicas, `/v1/pending` has only each network's last change of the versions that have expired from the history's archive, so it can omit the oldest.
 - **Found by:** an independent check of recorded requests.
 - **Symptom:** The list was empty while a fence was pending.
 - **Cause:** The lists and gauges came from the backlogs of hosts that got a delta, and enforcement from each version's requirements, which also await earlier changes.
-- **Fix:** `pendingIndex` derives the pending list, each host's oldest pending version and both gauges from those requirements. It reads each version once, and verifies the pending ones at every call. The gauges also count machines with a verdict. Backlogs supply only times. A first version read only the history's window. It now reads the archive too.
-- **Cost:** A scrape or list reads the history entries since the previous one while some host lags, in steps of 0.5 ms. In the archive, a step also starts a merge of all tenants' queues.
+- **Fix:** `pendingIndex` derives the pending list, each host's oldest pending version and both gauges from those requirements. It reads each version once, and verifies the pending ones at every call. The gauges also count machines with a verdict. Backlogs supply only times. A first version read only the history's window. It then read the archive too. Since 0.4.0, [an index](../pending-index.md) logs every pending version instead, and a restarted replica fetches that log from the others.
+- **Cost:** About 110 bytes for each pending version, up to 96 MiB.
 - **Test:** `TestPendingListsAgreeWithEnforcement`: the lists differed with all three seeds. `TestVersionStaysPendingAfterItLeavesTheHistoryWindow` was added with the fix. `TestPendingListHasEveryVersionBeforeTheHistoryWindow` got 2 of 100 versions without the archive. `TestPendingListHasVersionsWithoutAHistoryEntry` shows what remains.
 
 ## Why the rest has no exact fix

@@ -214,10 +214,7 @@ func (t *Throttle) getAccount(key AccountKey, now time.Time) *account {
 	if now.After(t.nextSweepTime) {
 		t.nextSweepTime = now.Add(sweepInterval)
 		maps.DeleteFunc(t.floodingEndTimes, func(_ string, endTime time.Time) bool { return !endTime.After(now) })
-		maps.DeleteFunc(t.accounts, func(_ AccountKey, candidate *account) bool {
-			candidate.applyDecay(now)
-			return candidate.usage < minUsage && candidate.activeCount == 0 && len(candidate.waitingTickets) == 0
-		})
+		go t.deleteIdleAccounts()
 	}
 	owner := t.accounts[key]
 	if owner == nil {

@@ -157,6 +157,7 @@ func TestThrottleRefusesBacklogAtOnceAndKeepsNoIdleAccounts(t *testing.T) {
 
 		time.Sleep(20 * usageTimeConstant)
 		throttle.Charge(AccountKey{Tenant: "other"}, usualCost)
+		synctest.Wait()
 		require.Len(t, throttle.accounts, 1)
 	})
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 )
@@ -23,31 +24,46 @@ func (u Usage) getTotalShare() float64 { return u.GetWriteShare() + u.Shares[Cla
 // ListTopUsage returns at most limit tenants, in descending order of their total share.
 func (t *Throttle) ListTopUsage(limit int) []Usage {
 	usageByTenant := map[string]Usage{}
-	for _, owner := range t.copyAccounts() {
+	t.visitAccounts(func(owner *account, now time.Time) {
 		if owner.key.IsForNotices {
-			continue
+			return
 		}
-		owner.applyDecay(time.Now())
+		owner.applyDecay(now)
 		usage := usageByTenant[owner.key.Tenant]
 		usage.Tenant = owner.key.Tenant
 		usage.Shares[owner.key.Class] += owner.usage.Seconds() / usageTimeConstant.Seconds()
 		usage.RefusalsPerSecond += owner.refusalCount / usageTimeConstant.Seconds()
 		usageByTenant[usage.Tenant] = usage
-	}
+	})
 	sorted := slices.SortedFunc(maps.Values(usageByTenant), func(a, b Usage) int {
 		return cmp.Or(cmp.Compare(b.getTotalShare(), a.getTotalShare()), cmp.Compare(a.Tenant, b.Tenant))
 	})
 	return sorted[:min(limit, len(sorted))]
 }
 
-func (t *Throttle) copyAccounts() []account {
+// visitAccounts calls visit with the mutex held. It releases that regularly, because the applier's charges wait for it.
+func (t *Throttle) visitAccounts(visit func(owner *account, now time.Time)) {
+	const accountsPerLock = 1024
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	copies := make([]account, 0, len(t.accounts))
+	now, visitCount := time.Now(), 0
 	for _, owner := range t.accounts {
-		copies = append(copies, *owner)
+		visit(owner, now)
+		if visitCount++; visitCount%accountsPerLock == 0 {
+			t.mutex.Unlock()
+			runtime.Gosched()
+			t.mutex.Lock()
+			now = time.Now()
+		}
 	}
-	return copies
+}
+
+func (t *Throttle) deleteIdleAccounts() {
+	t.visitAccounts(func(owner *account, now time.Time) {
+		if owner.applyDecay(now); owner.usage < minUsage && owner.activeCount == 0 && len(owner.waitingTickets) == 0 {
+			delete(t.accounts, owner.key)
+		}
+	})
 }
 
 // GetTotalCost returns the sum of all charges of a class.

@@ -164,3 +164,23 @@ func TestReferenceInABatchKeepsItsOrderWithTheNamedResource(t *testing.T) {
 			f.sendBatch(f.Token, append(newRulePuts("acme-network", 1000), test.refused), []client.Operation{test.later}), name)
 	}
 }
+
+func TestScaleOutToNewHostsIsNotRefused(t *testing.T) {
+	t.Parallel()
+	const batchCount, batchLength = 4, 100
+	f := newFixture(t)
+	f.createLargeNetwork(9000)
+	var hosts []client.Operation
+	var transactions [][]client.Operation
+	for index := range batchCount * batchLength {
+		name := fmt.Sprint("new-", index)
+		hosts = append(hosts, client.Operation{Type: client.OperationHostCreate, Name: name, TunnelAddress: fmt.Sprint("127.1.0.1:", 1000+index)})
+		port := &client.Port{Name: name, Network: "large", Host: name}
+		transactions = append(transactions, []client.Operation{{Type: client.OperationPortCreate, Tenant: "acme", Port: port}})
+	}
+	f.commit(hosts...)
+	for batch := range slices.Chunk(transactions, batchLength) {
+		batch = append(slices.Clip(batch), []client.Operation{newRulePut("globex", "light", client.ActionAllow)}) // It makes the throttle pace.
+		require.Equal(t, []int{http.StatusOK}, slices.Compact(f.sendBatch(f.Token, batch...)))
+	}
+}

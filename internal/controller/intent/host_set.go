@@ -9,17 +9,18 @@ import (
 
 // A HostSet holds the hosts of one version. Later writes do not change it, so it is read without the state's lock.
 type HostSet struct {
-	Version   uint64
-	byID      *btree.Map[uint64, *Host]
-	byName    *btree.Map[string, *Host]
-	takeovers map[uint64]uint64
+	Version       uint64
+	byID          *btree.Map[uint64, *Host]
+	byName        *btree.Map[string, *Host]
+	takeovers     hostMap[uint64]
+	installations hostMap[Installation]
 }
 
 // CaptureHosts takes constant time.
 func (s *State) CaptureHosts() *HostSet {
 	s.forkMutex.Lock() // See ForkTenant.
 	defer s.forkMutex.Unlock()
-	return &HostSet{s.Version(), s.hosts.Copy(), s.hostsByName.Ordered.Copy(), s.metadata.Machines.takeovers}
+	return &HostSet{s.Version(), s.hosts.Copy(), s.hostsByName.Ordered.Copy(), s.metadata.Machines.takeovers, s.metadata.Machines.installations}
 }
 
 // GetByID returns nil if the host does not exist.
@@ -38,7 +39,21 @@ func (h *HostSet) ListPage(actor Actor, page Page) ([]apitypes.Host, string, err
 
 // IsTakeover reports whether the switch process of a host followed one that never closed its stream.
 func (h *HostSet) IsTakeover(hostID, processID uint64) bool {
-	return processID != 0 && h.takeovers[hostID] == processID
+	recordedID, _ := h.takeovers.getValue(hostID)
+	return processID != 0 && recordedID == processID
+}
+
+// GetInstallation is State.GetInstallation.
+func (h *HostSet) GetInstallation(hostID uint64) (installation Installation, isRecorded bool) {
+	return h.installations.getValue(hostID)
+}
+
+// FindMachine returns the host that is registered at the machine's address, or nil.
+func (h *HostSet) FindMachine(machine Machine) *Host {
+	if host := h.GetByID(machine.HostID); host != nil && host.GetMachine() == machine {
+		return host
+	}
+	return nil
 }
 
 // CountHosts returns the number of hosts.

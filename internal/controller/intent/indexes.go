@@ -77,6 +77,7 @@ func (s *State) replaceHost(previous, next *Host) {
 		collection.AddToCount(s.tunnelMTUCounts, previous.TunnelMTU, -1)
 	}
 	if next == nil {
+		s.hostRemovalCount++
 		delete(s.hostsByID, previous.ID)
 		s.hostsByName.Delete(previous.Name)
 		return

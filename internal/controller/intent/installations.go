@@ -14,27 +14,23 @@ type Installation struct {
 
 // recordInstallations keeps the installation with the highest version of each existing host.
 func (m *machineState) recordInstallations(s *State, observed map[uint64]Installation) {
-	installations := map[uint64]Installation{}
-	maps.Copy(installations, m.installations)
-	for hostID, installation := range observed {
-		if installation.Version > installations[hostID].Version {
-			installations[hostID] = installation
-		}
-	}
-	maps.DeleteFunc(installations, func(hostID uint64, _ Installation) bool { return s.GetHostByID(hostID) == nil })
-	m.installations = installations
+	observed = maps.Clone(observed)
+	maps.DeleteFunc(observed, func(hostID uint64, installation Installation) bool {
+		recorded, _ := m.installations.getValue(hostID)
+		return installation.Version <= recorded.Version
+	})
+	m.installations.setValues(s, observed)
 }
 
 // GetInstallation returns the host's latest installation. None is recorded below Level3.
 func (s *State) GetInstallation(hostID uint64) (installation Installation, isRecorded bool) {
-	installation, isRecorded = s.metadata.Machines.installations[hostID]
-	return installation, isRecorded
+	return s.metadata.Machines.installations.getValue(hostID)
 }
 
 // FindAddressChange returns the version of the host's last change of address, unless an enrollment or an installation has followed it.
 func (s *State) FindAddressChange(hostID uint64) (version uint64, isFound bool) {
 	host, machines := s.GetHostByID(hostID), &s.metadata.Machines
-	if host == nil || machines.installations[hostID].Version >= host.EnrolledVersion {
+	if installation, _ := s.GetInstallation(hostID); host == nil || installation.Version >= host.EnrolledVersion {
 		return 0, false
 	}
 	isChange := func(t tombstone) bool { return t.HostID == hostID && t.version == host.EnrolledVersion }

@@ -1,7 +1,6 @@
 package intent
 
 import (
-	"maps"
 	"slices"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
@@ -60,14 +59,14 @@ type Observation struct {
 
 // machineState is the replicated state about machines. A copy is unaffected by later writes to the original.
 type machineState struct {
-	tombstones []tombstone       // In version order. Elements are never overwritten.
-	faults     []MachineFault    // Copied on write.
-	takeovers  map[uint64]uint64 // Copied on write.
+	tombstones []tombstone    // In version order. Elements are never overwritten.
+	faults     []MachineFault // Copied on write.
+	takeovers  hostMap[uint64]
 	// affectedHostIDs is the sorted union of Observation.AffectedHostIDs since the last restore. It is copied on write.
 	affectedHostIDs []uint64
 	// fencedMachines were fenced while unregistered. Only those that still have a machine fault count. It is copied on write.
 	fencedMachines []Machine
-	installations  map[uint64]Installation // By host id. Copied on write.
+	installations  hostMap[Installation]
 	// The next two describe the backups of the restores since the last release. They need Level3, and are copied on write.
 	backupChains                 []HashChain
 	divergedCommitProofChecksums []uint64
@@ -134,11 +133,7 @@ func (m *machineState) applyObservation(s *State, observation *Observation) {
 		m.recordInstallations(s, observation.Installations)
 	}
 	if len(observation.Takeovers) > 0 {
-		takeovers := map[uint64]uint64{}
-		maps.Copy(takeovers, m.takeovers)
-		maps.Copy(takeovers, observation.Takeovers)
-		maps.DeleteFunc(takeovers, func(hostID, _ uint64) bool { return s.GetHostByID(hostID) == nil })
-		m.takeovers = takeovers
+		m.takeovers.setValues(s, observation.Takeovers)
 	}
 }
 

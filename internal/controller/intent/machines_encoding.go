@@ -2,7 +2,6 @@ package intent
 
 import (
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 
@@ -28,11 +27,10 @@ func (m *machineState) toMessage() *machinepb.MachineState {
 	for _, machine := range m.fencedMachines {
 		message.FencedMachines = append(message.FencedMachines, encodeMachine(machine))
 	}
-	for _, hostID := range slices.Sorted(maps.Keys(m.takeovers)) {
-		message.Takeovers = append(message.Takeovers, &machinepb.Takeover{HostId: hostID, ProcessId: m.takeovers[hostID]})
+	for hostID, processID := range m.takeovers.iterateValues {
+		message.Takeovers = append(message.Takeovers, &machinepb.Takeover{HostId: hostID, ProcessId: processID})
 	}
-	for _, hostID := range slices.Sorted(maps.Keys(m.installations)) {
-		recorded := m.installations[hostID]
+	for hostID, recorded := range m.installations.iterateValues {
 		message.Installations = append(message.Installations, &machinepb.Installation{HostId: hostID, Id: recorded.ID, Version: recorded.Version})
 	}
 	return message
@@ -74,16 +72,10 @@ func newMachineState(message *machinepb.MachineState) (m machineState, _ error) 
 		m.fencedMachines = append(m.fencedMachines, machine)
 	}
 	for _, takeover := range message.GetTakeovers() {
-		if m.takeovers == nil {
-			m.takeovers = map[uint64]uint64{}
-		}
-		m.takeovers[takeover.HostId] = takeover.ProcessId
+		m.takeovers.loadValue(takeover.HostId, takeover.ProcessId)
 	}
 	for _, recorded := range message.GetInstallations() {
-		if m.installations == nil {
-			m.installations = map[uint64]Installation{}
-		}
-		m.installations[recorded.HostId] = Installation{ID: recorded.Id, Version: recorded.Version}
+		m.installations.loadValue(recorded.HostId, Installation{ID: recorded.Id, Version: recorded.Version})
 	}
 	return m, nil
 }

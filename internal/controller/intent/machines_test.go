@@ -2,6 +2,7 @@ package intent
 
 import (
 	"bytes"
+	"maps"
 	"net/netip"
 	"testing"
 	"time"
@@ -156,7 +157,7 @@ func TestSnapshotKeepsTheMachineState(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []MachineFault{diverged}, decoded.ListMachineFaults())
 	require.True(t, decoded.IsRetired(f.getMachineAtPort(7000), 1))
-	require.Equal(t, map[uint64]uint64{f.machine.HostID: 1<<64 - 1}, decoded.metadata.Machines.takeovers)
+	require.Equal(t, map[uint64]uint64{f.machine.HostID: 1<<64 - 1}, maps.Collect(decoded.metadata.Machines.takeovers.iterateValues))
 }
 
 func TestMachineThatIsDeclaredStoppedIsNoLongerUnregistered(t *testing.T) {
@@ -237,7 +238,7 @@ func TestLatestInstallationSurvivesDelayedObservationsAndSnapshots(t *testing.T)
 		require.NoError(t, err)
 		actual, _ := decoded.GetInstallation(f.machine.HostID)
 		require.Equal(t, expected, actual)
-		require.NotContains(t, decoded.metadata.Machines.installations, uint64(99))
+		require.NotContains(t, maps.Collect(decoded.metadata.Machines.installations.iterateValues), uint64(99))
 	}
 }
 

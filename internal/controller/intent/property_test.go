@@ -19,7 +19,7 @@ import (
 func dumpState(s *State) []any {
 	dump := []any{
 		s.metadata, s.hosts.Values(), s.networks.Values(), s.GetCounts(), s.tableSize, s.peerings.Values(), s.tokens.Values(),
-		slices.Collect(collection.ConcatenateSequences(s.spans.CaptureIntervals())), maps.Collect(s.spans.IterateDepartures()),
+		slices.Collect(collection.ConcatenateSequences(s.spans.CaptureIntervals())), s.CopyDepartures(),
 		len(slices.Collect(s.spans.IterateSpans())), len(slices.Collect(s.spans.IterateSpansWithClosedIntervals())),
 		slices.Collect(s.history.AscendWindow(0)), slices.Collect(s.valueHistory.AscendWindow(0)), s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks, s.lastChanges.deletedCounts,
 		s.lastChanges.departures.Values(), s.tunnelMTUCounts, maps.Collect(s.reservedIDs.Scan), s.hashChain.GetLastHash(),

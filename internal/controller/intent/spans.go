@@ -36,16 +36,11 @@ func (s *State) HostNetworks(hostID uint64) iter.Seq[uint64] {
 
 func (s *State) hasHost(hostID uint64) bool { return s.hostsByID[hostID] != nil }
 
-// ListDepartures returns, for each host with closed intervals, the last version at which it left a span.
-func (s *State) ListDepartures() []Requirement {
-	var departures []Requirement
-	for hostID, version := range s.spans.IterateDepartures() {
-		if s.hasHost(hostID) {
-			departures = append(departures, Requirement{HostID: hostID, Version: version})
-		}
-	}
-	return span.MergeRequirements(departures)
-}
+// CopyDepartures returns, by host id, the last version at which each host with closed intervals left a span. It can have removed hosts.
+func (s *State) CopyDepartures() map[uint64]uint64 { return s.spans.CopyDepartures() }
+
+// CountClosedIntervals reads every span that has one.
+func (s *State) CountClosedIntervals() int { return s.spans.CountClosedIntervals() }
 
 // A Prune reports applied versions, so that the state can delete acknowledged closed intervals.
 type Prune struct {

@@ -23,7 +23,7 @@ func TestDepartedHostIsRequiredUntilPruned(t *testing.T) {
 	require.Equal(t, []Requirement{{HostID: 1, Version: moved}, {HostID: 2, Version: unchanged}}, f.readRequirements(unchanged))
 	require.Equal(t, []Requirement{{HostID: 3, Version: unrelated}}, f.readRequirements(unrelated))
 	require.Equal(t, []Requirement{{HostID: 1, Version: moved}, {HostID: 2, Version: deleted}}, f.readRequirements(deleted))
-	require.Equal(t, []Requirement{{HostID: 1, Version: moved}, {HostID: 2, Version: deleted}}, f.ListDepartures())
+	require.Equal(t, map[uint64]uint64{1: moved, 2: deleted}, f.CopyDepartures())
 	_, err := f.listVersionRequirements(SystemActor, deleted+1)
 	requireCode(t, CodeNotFound, err)
 
@@ -47,7 +47,7 @@ func TestToggledSpanOfLaggingHostKeepsBoundedIntervals(t *testing.T) {
 		joined := f.commit(`type: port_move, tenant: acme, name: p1, host: h1`).Version
 		requiredVersions[joined] = joined
 	}
-	require.Equal(t, 2*span.MaxClosedIntervalCount, f.GetCounts().ClosedSpanIntervals)
+	require.Equal(t, 2*span.MaxClosedIntervalCount, f.CountClosedIntervals())
 	for version, minimum := range requiredVersions {
 		actual := f.readRequirements(version)[0]
 		require.EqualValues(t, 1, actual.HostID)

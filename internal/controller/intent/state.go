@@ -85,6 +85,7 @@ type State struct {
 	hostsByID            map[uint64]*hostIndex
 	hostsByName          collection.NameIndex[Host]
 	hostsByAddress       map[netip.AddrPort]*Host
+	hostRemovalCount     int              // It differs between replicas, so it only tells that a host may have been removed.
 	tunnelMTUCounts      map[uint16]int32 // Of hosts.
 	tenantsByID          map[uint64]*tenantIndex
 	tenantsByName        collection.NameIndex[tenantIndex]
@@ -135,7 +136,6 @@ func (s *State) FeatureLevel() int { return s.metadata.FeatureLevel }
 // Counts holds the sizes of a State.
 type Counts struct {
 	Hosts, Tenants, Networks, Ports, Rules, Peerings int
-	ClosedSpanIntervals                              int
 }
 
 // GetCounts returns the number of records of each kind.
@@ -143,7 +143,6 @@ func (s *State) GetCounts() Counts {
 	return Counts{
 		Hosts: s.hosts.Len(), Tenants: len(s.tenantsByID), Networks: s.networks.Len(),
 		Ports: s.portCount, Rules: s.ruleCount, Peerings: s.peerings.Len(),
-		ClosedSpanIntervals: s.spans.CountClosedIntervals(),
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
@@ -10,35 +11,43 @@ import (
 )
 
 const (
-	// maxAttributeUpdateCount bounds the hosts in one transaction, which recompiles all of their ports.
-	maxAttributeUpdateCount = 16
+	// A transaction compiles the ports of its hosts again. It takes hosts until they and their ports are maxAttributeWriteCount records.
+	maxAttributeWriteCount = 512
 	// A reported MTU outside these bounds is ignored, so that it cannot make the other hosts' updates fail.
 	minTunnelMTU, maxTunnelMTU = 68, 65535
 )
 
-// commitAttributes makes the hosts' committed attributes equal to those that their switches report. It stops at
-// maxAttributeUpdateCount hosts.
+// commitAttributes makes the hosts' committed attributes equal to those that their switches report. It commits one transaction,
+// and reports whether hosts remain. A host waits while one of its networks is congested.
 func (m *machineMonitor) commitAttributes(ctx context.Context, switches []reconciler.SwitchAttributes) (isIncomplete bool) {
-	var operations []client.Operation
-	m.replica.ReadLocal(func(state *intent.State) {
-		for _, reported := range switches {
-			if len(operations) == maxAttributeUpdateCount {
-				return
+	var needed, operations []client.Operation
+	hosts := m.replica.CaptureHosts()
+	for _, reported := range switches {
+		if operation, isNeeded := buildAttributeUpdate(hosts.FindMachine(reported.Machine), reported); isNeeded && !m.hasCompetingProcess(reported) {
+			if needed = append(needed, operation); len(needed) > maxAttributeWriteCount {
+				break
 			}
-			if operation, isNeeded := buildAttributeUpdate(state, reported); isNeeded && !m.hasCompetingProcess(reported) {
-				operations = append(operations, operation)
+		}
+	}
+	m.replica.ReadLocal(func(state *intent.State) {
+		writeCount := 0
+		for index := 0; index < len(needed) && writeCount < maxAttributeWriteCount; index++ {
+			hostID := *needed[index].ExpectedID
+			writeCount += 1 + state.CountHostPorts(hostID)
+			if !slices.ContainsFunc(slices.Collect(state.HostNetworks(hostID)), m.replica.IsCongested) {
+				operations = append(operations, needed[index])
 			}
 		}
 	})
 	if len(operations) > 0 {
 		m.replica.TryCommit(ctx, intent.Command{Actor: intent.SystemActor, Time: wallclock.Now(), Operations: operations})
 	}
-	return len(operations) == maxAttributeUpdateCount
+	return len(operations) < len(needed)
 }
 
-func buildAttributeUpdate(state *intent.State, reported reconciler.SwitchAttributes) (operation client.Operation, isNeeded bool) {
-	host := state.GetHostByID(reported.HostID)
-	if host == nil || host.GetMachine() != reported.Machine {
+// buildAttributeUpdate takes a nil host for a machine that is not registered.
+func buildAttributeUpdate(host *intent.Host, reported reconciler.SwitchAttributes) (operation client.Operation, isNeeded bool) {
+	if host == nil {
 		return operation, false
 	}
 	if host.HasPrivilegedTunnelPort != reported.HasPrivilegedTunnelPort {

@@ -79,7 +79,7 @@ func (c *cluster) pruneUntil(expectedIntervalCount int) {
 	pruneSpans := c.replicas[0].NewSpanPruner()
 	testutil.WaitUntil(c.t, "the acknowledged intervals are pruned", func() (isPruned bool) {
 		pruneSpans(c.t.Context())
-		c.replicas[0].ReadLocal(func(state *intent.State) { isPruned = state.GetCounts().ClosedSpanIntervals == expectedIntervalCount })
+		c.replicas[0].ReadLocal(func(state *intent.State) { isPruned = state.CountClosedIntervals() == expectedIntervalCount })
 		return isPruned
 	})
 }

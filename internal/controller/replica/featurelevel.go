@@ -119,9 +119,7 @@ func (r *Replica) checkNodesSupportLevel(ctx context.Context, level int) error {
 	if err := r.checkReplicasSupportLevel(ctx, level); err != nil {
 		return err
 	}
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	for host := range r.state.Hosts() {
+	for _, host := range r.CaptureHosts().ListByName() {
 		if stream, _ := r.tracker.GetStream(host.ID); stream.IsConnected() && int(stream.FeatureLevel) < level {
 			return newFeatureLevelError("feature_level=%d, but the switch of host %q supports at most %d",
 				level, host.Name, stream.FeatureLevel)

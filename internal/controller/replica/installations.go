@@ -38,15 +38,13 @@ func (s targetSource) CommitInstallation(ctx context.Context, host pki.Identity,
 // listUnrecordedInstallations covers the switches that were admitted without CommitInstallation: a host's
 // first one, and those admitted by a stale state.
 func (m *machineMonitor) listUnrecordedInstallations(switches []reconciler.SwitchAttributes) map[uint64]intent.Installation {
-	installations := map[uint64]intent.Installation{}
-	m.replica.ReadLocal(func(state *intent.State) {
-		for _, reported := range switches {
-			recorded, isRecorded := state.GetInstallation(reported.HostID)
-			isNew := reported.Installation.Version > recorded.Version && (!isRecorded || reported.Installation.ID != recorded.ID)
-			if isNew && state.IsRegistered(reported.Machine) {
-				installations[reported.HostID] = reported.Installation
-			}
+	installations, hosts := map[uint64]intent.Installation{}, m.replica.CaptureHosts()
+	for _, reported := range switches {
+		recorded, isRecorded := hosts.GetInstallation(reported.HostID)
+		isNew := reported.Installation.Version > recorded.Version && (!isRecorded || reported.Installation.ID != recorded.ID)
+		if isNew && hosts.FindMachine(reported.Machine) != nil {
+			installations[reported.HostID] = reported.Installation
 		}
-	})
+	}
 	return installations
 }

@@ -174,10 +174,10 @@ func (m *machineMonitor) collectReports() intent.Observation {
 		maps.DeleteFunc(m.faults, func(_ machineFaultKey, fault intent.MachineFault) bool {
 			return !state.AcceptsMachineFault(fault)
 		})
-		hosts := state.CaptureHosts()
-		maps.DeleteFunc(m.takeovers, func(hostID, processID uint64) bool {
-			return state.GetHostByID(hostID) == nil || hosts.IsTakeover(hostID, processID)
-		})
+	})
+	hosts := m.replica.CaptureHosts()
+	maps.DeleteFunc(m.takeovers, func(hostID, processID uint64) bool {
+		return hosts.GetByID(hostID) == nil || hosts.IsTakeover(hostID, processID)
 	})
 	return intent.Observation{MachineFaults: slices.Collect(maps.Values(m.faults)), Takeovers: maps.Clone(m.takeovers)}
 }

@@ -154,8 +154,8 @@ func testPruneFromBeforeAnEnrollmentKeepsTheResumedHostAwaited(t *testing.T) {
 	c.commit(lateHostOperations[0])
 	_, err := retryUntilAvailable(t, func() (uint64, error) { return r.Commit(t.Context(), intent.Command{Prune: &prune}) })
 	require.NoError(t, err)
-	var departures []intent.Requirement
-	r.ReadLocal(func(state *intent.State) { departures = state.ListDepartures() })
+	var departures map[uint64]uint64
+	r.ReadLocal(func(state *intent.State) { departures = state.CopyDepartures() })
 	require.Len(t, departures, 1)
-	require.Equal(t, lost.FindHost("late").ID, departures[0].HostID)
+	require.Contains(t, departures, lost.FindHost("late").ID)
 }

@@ -105,7 +105,7 @@ func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.He
 	}
 	switch {
 	case s.state.IsRegistered(machine):
-		if isHostFromBackup(s.state, s.state.GetHostByID(machine.HostID)) {
+		if restore, _ := s.state.GetLastRestore(); isHostFromBackup(restore, s.state.GetHostByID(machine.HostID)) {
 			s.hasFormerSwitchDialed.Store(true)
 		}
 		return reconciler.Registered

@@ -20,11 +20,15 @@ func (r *Replica) SupersedeFormerReplicas(ctx context.Context, isForced bool, pr
 
 // hasFormerSwitchContact reports whether a machine of the backup has dialed this replica, or is connected to any.
 func (r *Replica) hasFormerSwitchContact() bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	for host := range r.state.Hosts() {
+	var hosts *intent.HostSet
+	var restore intent.Restore
+	r.ReadLocal(func(state *intent.State) {
+		hosts = state.CaptureHosts()
+		restore, _ = state.GetLastRestore()
+	})
+	for _, host := range hosts.ListByName() {
 		earlyMachine, _ := r.earlyMachines.Load(host.ID)
-		if isHostFromBackup(r.state, host) && (earlyMachine == host.GetMachine() || r.tracker.IsHostConnected(host.ID)) {
+		if isHostFromBackup(restore, host) && (earlyMachine == host.GetMachine() || r.tracker.IsHostConnected(host.ID)) {
 			return true
 		}
 	}
@@ -32,7 +36,6 @@ func (r *Replica) hasFormerSwitchContact() bool {
 }
 
 // isHostFromBackup is false for a host that has enrolled since the last restore, as in a rehearsal with its own switches.
-func isHostFromBackup(state *intent.State, host *intent.Host) bool {
-	restore, _ := state.GetLastRestore()
+func isHostFromBackup(restore intent.Restore, host *intent.Host) bool {
 	return max(host.CreatedVersion, host.EnrolledVersion) < restore.Version
 }

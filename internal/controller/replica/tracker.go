@@ -132,11 +132,15 @@ func (p *spanPruner) pruneSpans(ctx context.Context) {
 		return
 	}
 	prune := intent.Prune{LaggingHosts: map[uint64]uint64{}}
-	var departures []intent.Requirement
-	r.ReadLocal(func(state *intent.State) { prune.FloorVersion, departures = state.Version(), state.ListDepartures() })
-	for _, departure := range departures {
-		if version := r.tracker.GetAppliedVersion(departure.HostID); version < departure.Version {
-			prune.LaggingHosts[departure.HostID] = version
+	var departures map[uint64]uint64
+	var hosts *intent.HostSet
+	r.ReadLocal(func(state *intent.State) {
+		prune.FloorVersion, departures, hosts = state.Version(), state.CopyDepartures(), state.CaptureHosts()
+	})
+	maps.DeleteFunc(departures, func(hostID, _ uint64) bool { return hosts.GetByID(hostID) == nil })
+	for hostID, departureVersion := range departures {
+		if version := r.tracker.GetAppliedVersion(hostID); version < departureVersion {
+			prune.LaggingHosts[hostID] = version
 		}
 	}
 	// A host that leaves spans often may lag at every check, although it has acknowledged its earlier departures.

@@ -95,7 +95,8 @@ func (x *Index) logChange(added *Change, networks []*network) []*network {
 	for _, networkID := range added.NetworkIDs {
 		n := x.networks[networkID]
 		if n != nil && version > n.scan.completedVersion && !slices.Contains(c.networkIDs, networkID) {
-			n.versions, n.lastVersion = append(n.versions, version), max(n.lastVersion, version)
+			n.versions = append(n.versions, version)
+			x.raiseLastVersion(n, version)
 			c.pendingCount, networks = c.pendingCount+1, append(networks, n)
 			x.requestVersion(&n.scan, version)
 		}
@@ -138,6 +139,9 @@ func (x *Index) releaseChanges(n *network) {
 	}
 	if n.versions = n.versions[count:]; len(n.versions) == 0 {
 		n.versions, n.retainedCount = nil, 0
+	}
+	if n.lastVersion <= n.scan.completedVersion {
+		delete(x.unfinished, n)
 	}
 }
 

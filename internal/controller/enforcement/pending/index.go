@@ -128,6 +128,29 @@ func (x *Index) lockCurrent() (unlock func()) {
 	return x.mutex.Unlock
 }
 
+// A longRead holds the mutex for about maxVisitsPerLock intervals at a time, so that it delays no wait by much more than 0.1 ms.
+type longRead struct {
+	index    *Index
+	endCount int // Of Index.visitCount.
+}
+
+const maxVisitsPerLock = 4096
+
+func (x *Index) startLongRead() *longRead {
+	x.lockCurrent()
+	return &longRead{x, x.visitCount + maxVisitsPerLock}
+}
+
+// yield applies the queued updates, and lets other callers run, if the read has used up its turn.
+func (r *longRead) yield() {
+	if r.index.visitCount >= r.endCount {
+		r.release()
+		*r = *r.index.startLongRead()
+	}
+}
+
+func (r *longRead) release() { r.index.mutex.Unlock() }
+
 // CountVisits returns how many span intervals the index has read so far. It measures the index's work.
 func (x *Index) CountVisits() int {
 	defer x.lockCurrent()()

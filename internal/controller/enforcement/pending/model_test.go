@@ -248,10 +248,12 @@ func (m *model) checkAnswers(isComplete bool) {
 }
 
 func (m *model) checkOldestVersions(expected map[uint64]uint64) {
-	actual, err := m.index.ListOldestVersions(m.t.Context(), m.listHostIDs())
-	require.NoError(m.t, err)
-	for index, hostID := range m.listHostIDs() {
-		require.Equal(m.t, expected[hostID], actual[index].Version, "host %d", hostID)
+	for _, hostIDs := range [][]uint64{m.listHostIDs(), slices.Repeat(m.listHostIDs(), minSweptHostCount/len(m.createdVersions)+1)} {
+		actual, err := m.index.ListOldestVersions(m.t.Context(), hostIDs)
+		require.NoError(m.t, err)
+		for index, hostID := range m.listHostIDs() {
+			require.Equal(m.t, expected[hostID], actual[index].Version, "host %d of %d", hostID, len(hostIDs))
+		}
 	}
 }
 

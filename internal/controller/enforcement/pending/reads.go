@@ -1,15 +1,11 @@
 package pending
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"norvale.example/fabric/internal/controller/intent/span"
 )
-
-// One acquisition of the mutex reads about this many intervals or networks, so that it delays no wait by more than about 0.1 ms.
-const maxVisitsPerLock = 4096
 
 // FindScope returns the part of the scope of version that may be pending. isKnown is false if the index cannot tell.
 // Its EarlierVersions are as the history stores them. The caller must not modify the result.
@@ -31,15 +27,11 @@ func (x *Index) AffectsHost(scope span.Scope, hostID uint64) bool {
 // ListPendingHosts returns, in id order, the hosts of query that are not known to have applied their requirement. With isSample,
 // it returns at most one. visitCount is the number of intervals that it has read.
 func (x *Index) ListPendingHosts(query Query, isSample bool) (hostIDs []uint64, visitCount int) {
-	unlock := x.lockCurrent()
-	defer func() { unlock() }()
-	isListed, lockedCount := map[*host]bool{}, 0
+	lock, isListed := x.startLongRead(), map[*host]bool{}
+	defer lock.release()
 	dependencies := x.resolveQuery(query)
 	for _, d := range dependencies {
-		if visitCount-lockedCount > maxVisitsPerLock {
-			unlock()
-			unlock, lockedCount = x.lockCurrent(), visitCount
-		}
+		lock.yield()
 		n, start, previousCount := d.network, 0, x.visitCount
 		if isSample && n.scan.blocker != nil {
 			start, _ = n.findIntervals(n.scan.blocker)
@@ -99,75 +91,4 @@ func (x *Index) FindLoggedVersion(after uint64) (version uint64) {
 		return false
 	})
 	return version
-}
-
-// FindUnknownTableVersion returns the first version that is pending because a host's table is unknown, or 0. So is every later one.
-func (x *Index) FindUnknownTableVersion() (version uint64) {
-	defer x.lockCurrent()()
-	for _, i := range x.unknownTables.intervals {
-		version = selectOlder(version, x.findOldestVersion(x.unknownTables, i))
-	}
-	return version
-}
-
-// selectOlder returns the lower of two versions, where 0 stands for none.
-func selectOlder(a, b uint64) uint64 {
-	if a == 0 || b == 0 {
-		return max(a, b)
-	}
-	return min(a, b)
-}
-
-// ListOldestVersions returns the oldest pending version of each host, which is 0 if it has none. It fails only if ctx ends.
-func (x *Index) ListOldestVersions(ctx context.Context, hostIDs []uint64) ([]Version, error) {
-	versions := make([]Version, len(hostIDs))
-	for index := 0; index < len(hostIDs) && ctx.Err() == nil; {
-		unlock := x.lockCurrent()
-		for maxCount := x.visitCount + maxVisitsPerLock; index < len(hostIDs) && x.visitCount < maxCount; index++ {
-			x.visitCount++
-			if h := x.hosts.findHost(hostIDs[index]); h != nil {
-				versions[index] = x.getVersion(x.findOldestHostVersion(h))
-			}
-		}
-		unlock()
-	}
-	return versions, ctx.Err()
-}
-
-// findOldestHostVersion ignores span.Scope.EarlierVersions, because an earlier version is pending wherever those are.
-func (x *Index) findOldestHostVersion(h *host) (oldest uint64) {
-	appliedVersion := h.appliedVersion.Load()
-	x.visitCount += len(h.networks)
-	for n := range h.networks {
-		if n.lastVersion > max(appliedVersion, n.scan.completedVersion) {
-			for _, i := range n.getIntervals(h) {
-				oldest = selectOlder(oldest, x.findOldestVersion(n, i))
-			}
-		}
-	}
-	x.departures.Ascend(appliedVersion+1, func(version, departureVersion uint64) bool {
-		if selectOlder(oldest, version) == version && x.isPending(x.allHolders, interval{host: h}, departureVersion) {
-			oldest = version
-		}
-		return oldest == 0 || version < oldest
-	})
-	return oldest
-}
-
-// findOldestVersion returns the first version of n that the host of i lacks, or 0. The ends of i are such versions too.
-func (x *Index) findOldestVersion(n *network, i interval) uint64 {
-	next := max(i.host.appliedVersion.Load()+1, i.joinedAt)
-	if next > i.leftAt {
-		return 0
-	}
-	if next == i.joinedAt || n == x.unknownTables {
-		return next
-	}
-	if index, _ := slices.BinarySearch(n.versions, next); index < len(n.versions) {
-		return min(n.versions[index], i.leftAt)
-	}
-	if i.leftAt == span.OpenEnd {
-		return 0
-	}
-	return i.leftAt
 }

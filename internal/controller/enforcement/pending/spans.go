@@ -57,7 +57,9 @@ func (n *network) getIntervals(h *host) []interval {
 type spanTable struct {
 	networks            map[uint64]*network
 	withClosedIntervals map[*network]struct{}
-	unknownTables       *network
+	// unfinished has the networks whose lastVersion is above their scan.completedVersion.
+	unfinished    map[*network]struct{}
+	unknownTables *network
 	// Both have one interval for each host. They stand for span.Scope.IsUnknown and for span.Scope.DepartureVersion.
 	allHosts, allHolders *network
 }
@@ -66,7 +68,7 @@ func newSpanTable() spanTable {
 	unknownTables := newNetwork(span.UnknownTableNetworkID)
 	return spanTable{
 		networks: map[uint64]*network{unknownTables.id: unknownTables}, withClosedIntervals: map[*network]struct{}{},
-		unknownTables: unknownTables, allHosts: newNetwork(0), allHolders: newNetwork(0),
+		unfinished: map[*network]struct{}{}, unknownTables: unknownTables, allHosts: newNetwork(0), allHolders: newNetwork(0),
 	}
 }
 
@@ -77,6 +79,13 @@ func (t *spanTable) getOrAddNetwork(networkID uint64) *network {
 		t.networks[networkID] = n
 	}
 	return n
+}
+
+func (t *spanTable) raiseLastVersion(n *network, version uint64) {
+	if n.lastVersion <= n.scan.completedVersion && version > n.scan.completedVersion {
+		t.unfinished[n] = struct{}{}
+	}
+	n.lastVersion = max(n.lastVersion, version)
 }
 
 // getRequiredVersion returns what the host of i must apply for the span of n to have applied version, or 0.
@@ -113,9 +122,10 @@ func (t *spanTable) addIntervals(n *network, intervals ...interval) {
 	n.intervals = collection.InsertSorted(n.intervals, intervals, compareIntervals)
 	for _, i := range intervals {
 		collection.SetMapValue(&i.host.networks, n, struct{}{})
-		n.lastVersion = max(n.lastVersion, i.joinedAt)
+		t.raiseLastVersion(n, i.joinedAt)
 		if i.leftAt != span.OpenEnd {
-			t.withClosedIntervals[n], n.lastVersion = struct{}{}, max(n.lastVersion, i.leftAt)
+			t.withClosedIntervals[n] = struct{}{}
+			t.raiseLastVersion(n, i.leftAt)
 		}
 	}
 }
@@ -131,7 +141,8 @@ func (x *Index) updateSpan(change span.Change, version uint64) {
 			n.intervals, end = slices.Delete(n.intervals, end-1, end), end-1
 		}
 		n.intervals[end-1].leftAt = version
-		x.withClosedIntervals[n], n.lastVersion = struct{}{}, version
+		x.withClosedIntervals[n] = struct{}{}
+		x.raiseLastVersion(n, version)
 	}
 }
 
@@ -161,6 +172,7 @@ func (x *Index) updateHost(registration Host, version uint64) {
 		for _, n := range []*network{x.unknownTables, x.allHolders, x.allHosts} { // The interval begins at a completed version.
 			x.restartScan(&n.scan)
 		}
+		x.unfinished[x.unknownTables] = struct{}{}
 	}
 }
 
@@ -210,5 +222,6 @@ func (x *Index) pruneNetwork(n *network, getAppliedVersion func(hostID uint64) u
 	}
 	if len(n.intervals) == 0 && n != x.unknownTables {
 		delete(x.networks, n.id)
+		delete(x.unfinished, n)
 	}
 }

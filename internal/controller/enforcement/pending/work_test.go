@@ -64,7 +64,7 @@ func TestStatusDoesNotDependOnTheLengthOfAnOutage(t *testing.T) {
 	oldest, err := x.ListOldestVersions(t.Context(), hostIDs)
 	require.NoError(t, err)
 	require.Equal(t, []uint64{2, 0}, []uint64{oldest[0].Version, oldest[wideHostCount-1].Version})
-	require.Less(t, x.CountVisits(), 3*wideHostCount)
+	require.Less(t, x.CountVisits(), 4*wideHostCount)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

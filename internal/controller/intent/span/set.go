@@ -63,8 +63,8 @@ func (s *Set) CountClosedIntervals() (count int) {
 // GetBoundNetworkIDs returns, in order, the networks that have a port on the host.
 func (s *Set) GetBoundNetworkIDs(hostID uint64) []uint64 { return s.networksByHost[hostID] }
 
-// IterateDepartures yields each host with closed intervals, in no particular order, with the last version at which it left a span.
-func (s *Set) IterateDepartures() iter.Seq2[uint64, uint64] { return maps.All(s.departuresByHost) }
+// CopyDepartures returns, by host id, the last version at which each host with closed intervals left a span.
+func (s *Set) CopyDepartures() map[uint64]uint64 { return maps.Clone(s.departuresByHost) }
 
 // ShareAll returns the result of Share for every span, in no particular order.
 func (s *Set) ShareAll() []Span {

@@ -1,0 +1,34 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/admission"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+func TestCongestionSeparatesGrowthFromWhatMayRevoke(t *testing.T) {
+	state := intent.NewState()
+	newPort := client.Operation{Type: client.OperationPortCreate, Tenant: "acme", Port: &client.Port{Name: "vm", Network: "web"}}
+	result, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{
+		{Type: client.OperationTenantCreate, Tenant: "acme", Networks: []client.Network{{Name: "web", CIDR: "10.0.0.0/24"}}}, newPort,
+	}})
+	require.NoError(t, err)
+	networkIDs, r := []uint64{result.Change.Networks[0].NetworkID}, &request{actor: intent.SystemActor}
+	update := client.Operation{Type: client.OperationPortUpdate, Tenant: "acme", Name: "vm"}
+	deletion := client.Operation{Type: client.OperationPortDelete, Tenant: "acme", Name: "vm"}
+	for name, test := range map[string]struct {
+		operations []client.Operation
+		expected   admission.NetworkWrite
+	}{
+		"growth":     {[]client.Operation{newPort, newPort}, admission.NetworkWrite{NetworkIDs: networkIDs, OperationCount: 2, IsGrowth: true}},
+		"update":     {[]client.Operation{update}, admission.NetworkWrite{NetworkIDs: networkIDs, OperationCount: 1}},
+		"mixed":      {[]client.Operation{deletion, newPort}, admission.NetworkWrite{NetworkIDs: networkIDs, OperationCount: 2}},
+		"revocation": {[]client.Operation{deletion}, admission.NetworkWrite{}},
+	} {
+		require.Equal(t, test.expected, r.describeNetworkWrite(state, test.operations), name)
+	}
+}
