@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -113,6 +114,24 @@ func (node *Node) GetPID() int {
 func (node *Node) LimitFileSize(size uint64) error {
 	node.fileSizeLimit = &unix.Rlimit{Cur: size, Max: math.MaxUint64}
 	return node.applyFileSizeLimit()
+}
+
+// LimitDescriptors lowers the limit of open files of a running daemon to count. 0 restores the hard limit, as its runtime sets it.
+func (node *Node) LimitDescriptors(count uint64) error {
+	pid := node.GetPID()
+	if pid == 0 {
+		return nil
+	}
+	var limit unix.Rlimit
+	err := unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &limit)
+	if err == nil {
+		limit.Cur = min(cmp.Or(count, limit.Max), limit.Max)
+		err = unix.Prlimit(pid, unix.RLIMIT_NOFILE, &limit, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("limit the descriptors of %s to %d: %w", node.Name, count, err)
+	}
+	return nil
 }
 
 // CheckExit returns an error if the daemon has exited without a call to Kill.

@@ -35,23 +35,24 @@ const (
 
 // Types of the events that act on controller replicas.
 const (
-	EventLeaderKill       = "controller_leader_kill"      // downtime_ms
-	EventRestartAll       = "controller_restart_all"      // downtime_ms, disk?
-	EventLeaderPartition  = "controller_leader_partition" // duration_ms
-	EventAwaitRecovery    = "controller_await_recovery"   // Delays later replica events until every replica is a ready voter.
-	EventAwaitSnapshot    = "controller_await_snapshot"   // Delays later replica events until a replica begins a snapshot.
-	EventReplicaSelect    = "replica_select"              // replica, alias; only defines the alias
-	EventReplicaKill      = "replica_kill"                // replica, disk? (as in host_kill)
-	EventReplicaTerminate = "replica_terminate"           // replica; SIGTERM, and later replica events wait for the exit
-	EventReplicaRestart   = "replica_restart"             // replica, disk?
-	EventReplicaPause     = "replica_pause"               // replica
-	EventReplicaResume    = "replica_resume"              // replica
-	EventReplicaPartition = "replica_partition"           // replica, scope?, direction?
-	EventReplicaHeal      = "replica_heal"                // replica
-	EventReplicaDiskFull  = "replica_disk_full"           // replica
-	EventReplicaDiskFree  = "replica_disk_free"           // replica; restarts it if the full disk made it exit
-	EventReplicaDiskCopy  = "replica_disk_copy"           // replica; saves the copy that DiskRestored restores
-	EventReplicaClockJump = "replica_clock_jump"          // replica, offset_ms
+	EventLeaderKill       = "controller_leader_kill"       // downtime_ms
+	EventRestartAll       = "controller_restart_all"       // downtime_ms, disk?
+	EventLeaderPartition  = "controller_leader_partition"  // duration_ms
+	EventLimitDescriptors = "controller_limit_descriptors" // descriptor_count; of each running replica
+	EventAwaitRecovery    = "controller_await_recovery"    // Delays later replica events until every replica is a ready voter.
+	EventAwaitSnapshot    = "controller_await_snapshot"    // Delays later replica events until a replica begins a snapshot.
+	EventReplicaSelect    = "replica_select"               // replica, alias; only defines the alias
+	EventReplicaKill      = "replica_kill"                 // replica, disk? (as in host_kill)
+	EventReplicaTerminate = "replica_terminate"            // replica; SIGTERM, and later replica events wait for the exit
+	EventReplicaRestart   = "replica_restart"              // replica, disk?
+	EventReplicaPause     = "replica_pause"                // replica
+	EventReplicaResume    = "replica_resume"               // replica
+	EventReplicaPartition = "replica_partition"            // replica, scope?, direction?
+	EventReplicaHeal      = "replica_heal"                 // replica
+	EventReplicaDiskFull  = "replica_disk_full"            // replica
+	EventReplicaDiskFree  = "replica_disk_free"            // replica; restarts it if the full disk made it exit
+	EventReplicaDiskCopy  = "replica_disk_copy"            // replica; saves the copy that DiskRestored restores
+	EventReplicaClockJump = "replica_clock_jump"           // replica, offset_ms
 )
 
 // Values of Event.Disk. The default is DiskKept.
@@ -105,6 +106,8 @@ type Event struct {
 	Duration  Milliseconds `json:"duration_ms,omitempty"`
 	Delay     Milliseconds `json:"delay_ms,omitempty"`  // Of each sync; 0 ends the fault.
 	Offset    Milliseconds `json:"offset_ms,omitempty"` // Of the node's wall clock from real time; 0 ends the fault.
+	// DescriptorCount lowers a process's limit of open files; 0 ends the fault.
+	DescriptorCount int `json:"descriptor_count,omitempty"`
 
 	// Replica is ReplicaLeader, ReplicaFollower or an earlier event's Alias. In a change, it selects
 	// the replica that gets the first attempt.

@@ -119,7 +119,7 @@ type Criteria struct {
 	MaxLatencyWithQuorum Milliseconds `json:"max_latency_with_quorum_ms,omitempty"`
 	// MaxStatusRead bounds each read of Traffic.StatusReadInterval from a replica that has no fault and a quorum.
 	MaxStatusRead Milliseconds `json:"max_status_read_ms,omitempty"`
-	// BoundsStart exempts what begins earlier from MaxPropagation, MaxLatencyWithQuorum and MaxStatusRead.
+	// BoundsStart exempts what begins earlier from MaxPropagation, MaxLatencyWithQuorum and MaxStatusRead. No switch must catch up before it.
 	BoundsStart Milliseconds `json:"bounds_start_ms,omitempty"`
 	// NoElections requires that the Raft term does not change.
 	NoElections bool `json:"no_elections,omitempty"`

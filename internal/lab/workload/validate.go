@@ -31,7 +31,7 @@ var (
 		EventReplicaSelect, EventReplicaKill, EventReplicaRestart, EventReplicaPause, EventReplicaResume, EventReplicaPartition,
 		EventReplicaHeal, EventReplicaDiskFull, EventReplicaDiskFree, EventReplicaDiskCopy, EventReplicaClockJump, EventReplicaTerminate,
 	}
-	clusterEventTypes = []string{EventLeaderKill, EventRestartAll, EventLeaderPartition, EventAwaitRecovery, EventAwaitSnapshot}
+	clusterEventTypes = []string{EventLeaderKill, EventRestartAll, EventLeaderPartition, EventAwaitRecovery, EventAwaitSnapshot, EventLimitDescriptors}
 	protocols         = []string{client.ProtocolTCP, client.ProtocolUDP, client.ProtocolICMP}
 )
 
@@ -91,6 +91,7 @@ func (n names) validateEvent(event *Event) error {
 		checkRange("delay_ms", event.Delay, 0, maxTime),
 		checkRange("downtime_ms", event.Downtime, 0, maxTime),
 		checkRange("duration_ms", event.Duration, 0, maxTime),
+		checkRange("descriptor_count", event.DescriptorCount, 0, math.MaxInt32),
 		checkOption("disk", event.Disk, DiskKept, DiskErased, DiskUnsyncedLost, DiskTorn, DiskBitFlipped, DiskRestored),
 		checkOption("scope", event.Scope, ScopeController, ScopeAll),
 		checkOption("direction", event.Direction, DirectionBoth, DirectionInbound, DirectionOutbound),

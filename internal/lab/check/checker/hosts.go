@@ -165,7 +165,7 @@ func (c *checker) checkCatchUp() {
 			if o.Condition == history.ConditionDown {
 				caughtUp = h.findReportTime(h.getFirstTableTime(&o), func(applied history.Applied) bool { return applied.Version >= required })
 			}
-			deadline := c.getDeadline(end, catchUpBound)
+			deadline := max(c.getDeadline(end, catchUpBound), c.Workload.Criteria.BoundsStart.Duration())
 			inSync := h.findReportTime(caughtUp, func(applied history.Applied) bool { return applied.Kind != history.AppliedRestored })
 			h.rejoins = append(h.rejoins, history.Interval{Start: end, End: min(inSync, deadline)})
 

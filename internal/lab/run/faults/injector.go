@@ -250,6 +250,8 @@ func (injector *Injector) runNodeEvent(ctx context.Context, n *node, event *work
 		return n.updateState(func(s *state) { s.isNotReading = event.Type == workload.EventHostStopReading })
 	case workload.EventHostDiskFull, workload.EventReplicaDiskFull:
 		return n.updateState(func(s *state) { s.isDiskFull = true })
+	case workload.EventLimitDescriptors:
+		return n.updateState(func(s *state) { s.descriptorLimit = event.DescriptorCount })
 	case workload.EventHostDiskSlow:
 		return n.updateState(func(s *state) { s.syncDelay = event.Delay.Duration() })
 	case workload.EventHostDiskFree, workload.EventReplicaDiskFree:

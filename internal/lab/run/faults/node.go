@@ -27,6 +27,8 @@ type state struct {
 
 	isPaused, isNotReading, isDiskFull bool
 	clockOffset, syncDelay             time.Duration
+	// descriptorLimit ends with the process. It is not recorded, because it excuses nothing.
+	descriptorLimit int
 
 	// partition lasts until a heal event. timedPartitionCount counts those that end by themselves.
 	partition           partitionKind
@@ -80,7 +82,7 @@ func (n *node) updateState(change func(*state)) error {
 	change(next)
 	var errs []error
 	if next.isDown() {
-		next.isPaused, next.isNotReading = false, false
+		next.isPaused, next.isNotReading, next.descriptorLimit = false, false, 0
 		if !previous.isDown() {
 			errs = append(errs, n.killProcess(previous))
 		}
@@ -105,6 +107,9 @@ func (n *node) updateState(change func(*state)) error {
 	if previous.isDiskFull != next.isDiskFull {
 		errs = append(errs, n.injectFault(history.Fault{Condition: history.ConditionDiskFull, Active: next.isDiskFull},
 			func() error { return n.target.setDiskFull(next.isDiskFull) }))
+	}
+	if previous.descriptorLimit != next.descriptorLimit {
+		errs = append(errs, n.LimitDescriptors(uint64(next.descriptorLimit)))
 	}
 	if previous.getPartition() != next.getPartition() {
 		errs = append(errs, n.setPartitioned(previous.getPartition(), false), n.setPartitioned(next.getPartition(), true))

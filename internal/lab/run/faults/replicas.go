@@ -54,7 +54,7 @@ func (injector *Injector) runReplicaEvent(ctx context.Context, eventIndex int) e
 	}
 	var group errgroup.Group
 	for index, replica := range injector.replicas {
-		if index == selected.Target || event.Type == workload.EventRestartAll {
+		if index == selected.Target || event.Type == workload.EventRestartAll || event.Type == workload.EventLimitDescriptors {
 			replica.mutex.Lock()
 			replica.wasLeader = index == selected.Leader
 			replica.mutex.Unlock()
@@ -74,6 +74,8 @@ func (injector *Injector) selectReplica(ctx context.Context, event *workload.Eve
 		ctx, cancel := context.WithTimeout(ctx, (injector.config.Workload.Traffic.Duration - event.At).Duration())
 		defer cancel()
 		return selection{Target: noReplica}, injector.config.Cluster.WaitForSnapshot(ctx)
+	case workload.EventLimitDescriptors:
+		return selection{Target: noReplica, Leader: noReplica}, nil
 	case workload.EventRestartAll:
 		return selection{Target: noReplica, Leader: getIndex(injector.config.Cluster.FindLeader(ctx))}, nil
 	}

@@ -54,6 +54,7 @@ func List() []Profile {
 		{"region-cold-start", "all replicas and hosts restart, a tenth of the hosts with empty stores", 40, regionChangeRate, generateRegionColdStart},
 		{"region-replica-faults", "a follower and the leader are paused, killed and cut off in turn", 125, regionChangeRate, generateRegionReplicaFaults},
 		{"region-overload", "60,000 further changes/s for 30 s, from which the region must recover", 60, regionOverloadRate, generateRegionOverload},
+		{"region-few-descriptors", "all hosts restart while the replicas have descriptors for only half of them", 60, regionChangeRate, generateRegionFewDescriptors},
 		{"wide-network", "a network of 10,000 ports on nearly every host takes a tenth of the changes", 60, 270, generateWideNetwork},
 		{"peering-hub", "changes to a network with 300 peers, and to those peers", 60, 270, generatePeeringHub},
 		{"many-rules", "rule changes in networks of 5,000 and of 50 rules, each on 100 hosts", 60, 270, generateManyRules},

@@ -222,3 +222,20 @@ func generateRegionOverload(g *generator) {
 	r.Criteria.BoundsStart = min(r.setPeak(0, 0.5).End+10_000, g.getTime(0.9))
 	r.Criteria.NoElections = true
 }
+
+// generateRegionFewDescriptors lowers the limit while the hosts are down, so that no replica has more descriptors open.
+// The time bounds apply from 10 s after the limit is lifted.
+func generateRegionFewDescriptors(g *generator) {
+	const ownDescriptorCount, hostsPerDescriptor = 200, 6 // Of each of three replicas.
+	r := newRegion(g)
+	r.addChanges()
+	peak := r.setPeak(0.1, 0.5)
+	for _, host := range g.Topology.Hosts {
+		g.addHostOutage(host.Name, g.getTime(0.05), peak.Start, buildHostReboot(workload.DiskKept))
+	}
+	descriptorCount := ownDescriptorCount + len(g.Topology.Hosts)/hostsPerDescriptor
+	g.addFault(g.getTime(0.09), workload.EventLimitDescriptors, workload.Event{DescriptorCount: descriptorCount})
+	g.addFault(peak.End, workload.EventLimitDescriptors, workload.Event{})
+	r.Criteria.BoundsStart = min(peak.End+10_000, g.getTime(0.9))
+	r.Criteria.NoElections = true
+}
