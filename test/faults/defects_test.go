@@ -39,11 +39,11 @@ var defects = []defect{
 		profile: "stale-cache", expectedCheck: checker.CheckPacketVerdicts,
 	},
 	{
-		name: "the receiver ignores the source port id", directory: "internal/wire/flowtable", function: "resolveTunnelPath",
+		name: "the receiver ignores the source port id", directory: "internal/wire/flowtable", function: "checkTunnelSource",
 		code: `destination, _ := t.GetLocalEndpoint(flow.DestinationPortID)
 			owner, _ := t.FindEndpoint(destination.NetworkID, flow.SourceIP)
 			altered := *flow
-			altered.SourcePortID, flow = owner.PortID, &altered`,
+			altered.SourcePortID, flow = owner.ID, &altered`,
 		profile: "reuse", expectedCheck: checker.CheckIsolation,
 	},
 	{

@@ -17,7 +17,7 @@ const maxAdmittedSize = 128 * pathmtu.MinMTU
 const overdueDelay = scheduler.BurstTime / 10
 
 type datagramKey struct {
-	sourceIP, destinationIP [4]byte
+	sourceIP, destinationIP packet.Address
 	id                      uint16
 	protocol                uint8
 }

@@ -53,5 +53,5 @@ type encapsulation interface {
 	// getOverhead returns the length of an outer IP packet minus that of the inner one.
 	getOverhead() int
 	// addFrame queues f for the host at output.Remote, as packets that fit the path.
-	addFrame(f *frame, result *flowcache.Result, output *flowcache.Action)
+	addFrame(f *frame, result *flowcache.Result, output *flowcache.Output)
 }

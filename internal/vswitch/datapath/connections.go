@@ -11,6 +11,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/fragment"
 	"norvale.example/fabric/internal/vswitch/datapath/migration"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -98,13 +99,13 @@ func (d *Datapath) exemptUnreachableEntries() {
 	for _, portID := range portIDs {
 		source, _ := table.GetLocalEndpoint(portID)
 		d.connections.MarkOrphanedEntries(portID, conntrack.Now())
-		reachablePortIDs := make(map[conntrack.Address]uint64)
+		reachablePortIDs := make(map[packet.Address]uint64)
 		d.connections.ExemptEntries(portID, func(key *conntrack.Key) bool {
 			reachableID, isKnown := reachablePortIDs[key.DestinationIP]
 			if !isKnown {
 				destination, _ := table.FindEndpoint(source.NetworkID, key.DestinationIP.ToAddr())
 				if destination.BindingCount > 0 && !destination.Disabled {
-					reachableID = destination.PortID
+					reachableID = destination.ID
 				}
 				reachablePortIDs[key.DestinationIP] = reachableID
 			}

@@ -19,7 +19,7 @@ const (
 type earlyFrameKey struct {
 	path          *pathmtu.Path
 	sourcePortID  uint64
-	destinationIP [4]byte
+	destinationIP packet.Address
 }
 
 // An earlyFrame is the start of a frame with the DF bit that was tunneled before its path's first measurement had ended.

@@ -40,8 +40,8 @@ func (f *frame) toInput() *inputFrame {
 	return &inputFrame{data: f.data, origin: f.origin, segmentSize: f.segmentSize, direction: f.direction}
 }
 
-// processFrame takes f through the stages. The flow cache holds the outcome of the source check, the route and the
-// rules. trackFrame completes the policy stage with connection state, and applyActions runs the cached actions.
+// processFrame takes f through the stages. The flow cache holds the outcome of flowtable.Table.Decide.
+// trackFrame completes the policy stage with connection state, and outputFrame applies the translation.
 func (w *worker) processFrame(f *frame) {
 	if err := f.header.Parse(f.data); err != nil {
 		w.trackJoinedSegments()
@@ -55,7 +55,7 @@ func (w *worker) processFrame(f *frame) {
 	}
 	if w.sendRun.appendSegment(f) {
 		w.noteJoinedSegment(f, w.sendRun.result.DestinationPortID)
-		w.applyActions(f, w.sendRun.result)
+		w.outputFrame(f, w.sendRun.result)
 		return
 	}
 	w.trackJoinedSegments()
@@ -67,9 +67,8 @@ func (w *worker) processFrame(f *frame) {
 		}
 	}
 	result := w.lookUpFlow(f, &f.header.Tuple)
-	if !result.HasPath() {
-		w.trackUndeliverableFrame(f)
-		w.handlePathDrop(f, result.Drop)
+	if result.NextHop != flowtable.NextHopEndpoint {
+		w.handleUnforwardedFrame(f, result)
 	} else if w.admitDelivery(f, result) && w.admitToUplink(f, result) {
 		w.trackFrame(f, result)
 	}
@@ -105,22 +104,25 @@ func (w *worker) prefetchFlows(frames []inputFrame) {
 	w.datapath.connections.Prefetch(recordHints[:len(keys)])
 }
 
-// applyActions runs the actions of a frame that passed the policy stage.
-func (w *worker) applyActions(f *frame, result *flowcache.Result) {
-	actions := result.GetActions()
-	if len(actions) == 0 {
+// outputFrame translates a frame that passed the policy stage, and queues it for each host of its next hop.
+func (w *worker) outputFrame(f *frame, result *flowcache.Result) {
+	outputs := result.GetOutputs()
+	if len(outputs) == 0 {
 		w.counters.addTableDrop(flowtable.DropNoDestination) // Its host has no tunnel address yet.
 	}
-	for index := range actions {
-		switch action := &actions[index]; action.Kind {
-		case flowcache.SetDestinationMAC:
-			packet.SetDestinationMAC(f.data, action.MAC)
-		case flowcache.OutputPort:
+	f.applyTranslation(&result.Translation)
+	for index := range outputs {
+		if output := &outputs[index]; output.IsLocal() {
 			w.ports.addFrame(f, result.DestinationPortID)
-		case flowcache.OutputTunnel:
-			w.tunnel.addFrame(f, result, action)
+		} else {
+			w.tunnel.addFrame(f, result, output)
 		}
 	}
+}
+
+// applyTranslation is the only change to a forwarded frame's addresses. A frame that is queued or held has not had it.
+func (f *frame) applyTranslation(translation *flowtable.Translation) {
+	packet.SetDestinationMAC(f.data, translation.DestinationMAC)
 }
 
 // flushOutput sends all queued frames. It must precede the reuse of an input buffer, and the end of a batch.

@@ -33,14 +33,12 @@ func (t *geneveTunnel) getPath(f *frame, remote netio.Address) *pathmtu.Path {
 }
 
 // probeSender probes the host from which a rejected frame claims to come, if the table agrees. The reply shows which device it uses.
-func (t *geneveTunnel) probeSender(source netio.Address, destinationPortID uint64, data []byte) {
+func (t *geneveTunnel) probeSender(source netio.Address, tunnel packet.TunnelHeader, data []byte) {
 	var header packet.Header
 	if header.Parse(data) != nil {
 		return
 	}
-	table := t.worker.state.table
-	destination, _ := table.GetLocalEndpoint(destinationPortID)
-	sender, _ := table.FindEndpoint(destination.NetworkID, netip.AddrFrom4(header.SourceIP))
+	sender, _ := t.worker.state.table.FindSender(tunnel.DestinationPortID, tunnel.SourcePortID, header.SourceIP.ToAddr())
 	index := slices.IndexFunc(sender.Bindings[:sender.BindingCount], func(binding flowtable.Binding) bool {
 		return binding.TunnelAddress.Addr() == netip.AddrFrom4(source.IP)
 	})

@@ -3,6 +3,7 @@ package datapath
 import (
 	"errors"
 
+	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/vswitch/datapath/responder"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -26,11 +27,12 @@ func (w *worker) handleNonIPv4(f *frame, err error) {
 	}
 }
 
-// handlePathDrop offers f to the gateway. No port has a gateway or broadcast address, so forwarded packets skip this check.
-func (w *worker) handlePathDrop(f *frame, reason flowtable.DropReason) {
+// handleUnforwardedFrame answers or drops a frame whose next hop is no endpoint.
+func (w *worker) handleUnforwardedFrame(f *frame, result *flowcache.Result) {
+	w.trackUndeliverableFrame(f)
 	request := w.newGatewayRequest(f)
-	if f.origin.IsTunnel || !w.sendReply(f, request.AnswerIPv4(w.replyBuffer, &f.header)) {
-		w.counters.addTableDrop(reason)
+	if result.NextHop != flowtable.NextHopService || !w.sendReply(f, request.AnswerIPv4(w.replyBuffer, &f.header)) {
+		w.counters.addTableDrop(result.Drop)
 	}
 }
 

@@ -1,8 +1,6 @@
 package datapath
 
 import (
-	"net/netip"
-
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/vswitch/datapath/scheduler"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -132,10 +130,8 @@ func findSourceEndpoint(table *flowtable.Table, input *inputFrame) (endpoint flo
 		return table.GetLocalEndpoint(input.origin.SourcePortID)
 	}
 	var header packet.Header
-	destination, found := table.GetLocalEndpoint(input.origin.DestinationPortID)
-	if !found || header.Parse(input.data) != nil {
+	if header.Parse(input.data) != nil {
 		return endpoint, false
 	}
-	endpoint, found = table.FindEndpoint(destination.NetworkID, netip.AddrFrom4(header.SourceIP))
-	return endpoint, found && endpoint.PortID == input.origin.SourcePortID
+	return table.FindSender(input.origin.DestinationPortID, input.origin.SourcePortID, header.SourceIP.ToAddr())
 }

@@ -2,7 +2,6 @@ package datapath
 
 import (
 	"errors"
-	"net/netip"
 
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
@@ -52,7 +51,7 @@ func (w *worker) handleControlMessage(source netio.Address, portID uint64, messa
 	}
 }
 
-// trackFrame is the policy stage of a frame that has a path. It calls applyActions for each frame that passes.
+// trackFrame is the policy stage of a frame that has a path. It calls outputFrame for each frame that passes.
 func (w *worker) trackFrame(f *frame, result *flowcache.Result) {
 	switch {
 	case f.header.FragmentOffset > 0:
@@ -102,18 +101,18 @@ func (w *worker) trackUndeliverableFrame(f *frame) {
 		return
 	}
 	source, _ := w.state.table.GetLocalEndpoint(f.origin.SourcePortID)
-	destination, _ := w.state.table.FindEndpoint(source.NetworkID, netip.AddrFrom4(f.header.DestinationIP))
-	key := conntrack.NewKey(source.PortID, destination.PortID, &f.header.Tuple)
+	destination, _ := w.state.table.FindEndpoint(source.NetworkID, f.header.DestinationIP.ToAddr())
+	key := conntrack.NewKey(source.ID, destination.ID, &f.header.Tuple)
 	f.header.ParseTCP(f.data, &w.trackedPacket.TCP)
 	if w.datapath.connections.TrackUndeliverableSegment(key, &w.trackedPacket.TCP, w.now, &w.changedEntry) {
-		w.datapath.replicator.Replicate(&w.changedEntry, source.PortID)
+		w.datapath.replicator.Replicate(&w.changedEntry, source.ID)
 	}
 }
 
 func (w *worker) applyVerdict(f *frame, result *flowcache.Result, verdict conntrack.Verdict) {
 	switch verdict {
 	case conntrack.Allowed, conntrack.AllowedAsReply:
-		w.applyActions(f, result)
+		w.outputFrame(f, result)
 	case conntrack.Denied:
 		w.counters.addTableDrop(result.Drop)
 	case conntrack.InvalidReply:

@@ -37,9 +37,9 @@ func startLimitedFixture(t *testing.T) (f *fixture, tryConnection func(destinati
 	f = newFixture(t, 1)
 	f.client.Limits.ConcurrentConnections = 1
 	f.putEntries(f.client.Encode())
-	tuple := packet.Tuple{Protocol: packet.ProtocolUDP, DestinationIP: f.request.DestinationIP.As4()}
+	tuple := packet.Tuple{Protocol: packet.ProtocolUDP, DestinationIP: packet.MapIPv4(f.request.DestinationIP.As4())}
 	tryConnection = func(destination flowtable.Port) bool {
-		tuple.SourceIP = f.request.SourceIP.As4()
+		tuple.SourceIP = packet.MapIPv4(f.request.SourceIP.As4())
 		tuple.SourcePort++
 		request := conntrack.Packet{Key: conntrack.NewKey(f.client.ID, destination.ID, &tuple), IsAllowed: true, IsSourceLocal: true}
 		verdict, _ := f.hosts[0].connections.Track(&request, conntrack.Now(), nil)

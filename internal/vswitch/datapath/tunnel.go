@@ -75,7 +75,7 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 			if header.IsControl {
 				w.datapath.replicator.ProbeSender(source.IP, header.SourcePortID, payload)
 			} else {
-				t.probeSender(source, header.DestinationPortID, payload)
+				t.probeSender(source, header, payload)
 			}
 		case header.ClusterTag != w.datapath.clusterTag:
 			w.counters.add(dropForeignCluster, 1)
@@ -93,7 +93,7 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 	return frames, hasMore
 }
 
-func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flowcache.Action) {
+func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flowcache.Output) {
 	w, remote := t.worker, output.Remote
 	path, mtu := t.getPath(f, remote), w.datapath.underlay.GetMTU()-t.getOverhead()
 	isEarly := path != nil && !path.IsMeasured() // It precedes GetMTU, because the measurement may end in between.

@@ -111,7 +111,7 @@ type tableBuilder struct {
 func newTableBuilder(table *Table) tableBuilder {
 	table.revision = lastRevision.Add(1)
 	table.segments.cloneForWrite()
-	table.localPorts.cloneForWrite()
+	table.localEndpoints.cloneForWrite()
 	return tableBuilder{table: table}
 }
 
@@ -183,24 +183,26 @@ func (b *tableBuilder) removeSegment(networkID uint64) {
 	}
 	b.table.digest = b.table.digest.Subtract(removed.digest)
 	// Either the host or the segment may have thousands of ports.
-	listPortIDs := b.table.localPorts.Keys
-	if ports := &removed.entries[KindPort]; ports.Len() < b.table.localPorts.Len() {
-		listPortIDs = ports.Keys
-	}
-	for _, portID := range listPortIDs() {
-		b.removeLocalPort(networkID, portID)
+	for _, kind := range endpointKinds {
+		listIDs := b.table.localEndpoints.Keys
+		if entries := &removed.entries[kind]; entries.Len() < b.table.localEndpoints.Len() {
+			listIDs = entries.Keys
+		}
+		for _, id := range listIDs() {
+			b.removeLocalEndpoint(networkID, id)
+		}
 	}
 }
 
 func (b *tableBuilder) putEntry(entry Entry) {
 	previousDigest := b.selected.digest
 	b.recordChange(b.selected.put(entry), entry, previousDigest)
-	if entry.Key().Kind != KindPort {
+	if !entry.Key().Kind.IsEndpoint() {
 		return
 	}
 	if endpoint := entry.decodeEndpoint(b.selected.networkID); endpoint.isBoundTo(b.table.hostID) {
-		b.table.localPorts.Set(endpoint.PortID, localPortEntry{networkID: endpoint.NetworkID, entry: entry})
-		b.table.localPortRevision = b.table.revision
+		b.table.localEndpoints.Set(endpoint.ID, localEntry{networkID: endpoint.NetworkID, entry: entry})
+		b.table.localRevision = b.table.revision
 	}
 }
 
@@ -213,14 +215,14 @@ func (b *tableBuilder) deleteEntry(key Key) {
 func (b *tableBuilder) recordChange(removed, added Entry, previousDigest Digest) {
 	b.table.digest = b.table.digest.Subtract(previousDigest).Add(b.selected.digest)
 	b.selected.updateIndexes(removed, added)
-	if removed != "" && removed.Key().Kind == KindPort {
-		b.removeLocalPort(b.selected.networkID, removed.Key().ID)
+	if removed != "" && removed.Key().Kind.IsEndpoint() {
+		b.removeLocalEndpoint(b.selected.networkID, removed.Key().ID)
 	}
 }
 
-func (b *tableBuilder) removeLocalPort(networkID, portID uint64) {
-	if local, found := b.table.localPorts.Get(portID); found && local.networkID == networkID {
-		b.table.localPorts.Delete(portID)
-		b.table.localPortRevision = b.table.revision
+func (b *tableBuilder) removeLocalEndpoint(networkID, id uint64) {
+	if local, found := b.table.localEndpoints.Get(id); found && local.networkID == networkID {
+		b.table.localEndpoints.Delete(id)
+		b.table.localRevision = b.table.revision
 	}
 }

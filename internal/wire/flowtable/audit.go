@@ -20,18 +20,18 @@ func (t *Table) AuditInSteps(pause func()) error {
 	}
 	steps := auditSteps{pause: pause}
 	var digest Digest
-	localPortCount := 0
+	localEndpointCount := 0
 	for networkID, installed := range t.segments.Scan {
 		audit := segmentAudit{table: t, segment: installed, steps: &steps}
 		if networkID != installed.networkID || !audit.checkSegment() {
 			return fmt.Errorf("%w: entries of network %d disagree with its digest or indexes", ErrDigestMismatch, networkID)
 		}
 		digest = digest.Add(installed.digest)
-		localPortCount += audit.localPortCount
+		localEndpointCount += audit.localEndpointCount
 	}
-	if digest != t.digest || localPortCount != t.localPorts.Len() {
+	if digest != t.digest || localEndpointCount != t.localEndpoints.Len() {
 		return fmt.Errorf("%w: computed %s with %d local ports, expected %s with %d",
-			ErrDigestMismatch, digest, localPortCount, t.digest, t.localPorts.Len())
+			ErrDigestMismatch, digest, localEndpointCount, t.digest, t.localEndpoints.Len())
 	}
 	return nil
 }
@@ -58,12 +58,12 @@ func (s *auditSteps) addWork(count int) {
 
 // A segmentAudit accumulates what the entries of a segment require of the indexes.
 type segmentAudit struct {
-	table           *Table
-	segment         *segment
-	steps           *auditSteps
-	addressKeyCount int
-	localPortCount  int
-	ruleCount       int
+	table              *Table
+	segment            *segment
+	steps              *auditSteps
+	addressKeyCount    int
+	localEndpointCount int
+	ruleCount          int
 }
 
 func (a *segmentAudit) checkSegment() bool {
@@ -87,14 +87,14 @@ func (a *segmentAudit) checkSegment() bool {
 		a.steps.addWork(len(current.rules))
 	}
 	return digest == installed.digest && indexedRuleCount == a.ruleCount &&
-		a.addressKeyCount == installed.portsByAddress.Len()+installed.peersByAddress.Len()
+		a.addressKeyCount == installed.endpointsByAddress.Len()+installed.peersByAddress.Len()
 }
 
 // checkIndexes reports whether entry is in every index that should hold it.
 func (a *segmentAudit) checkIndexes(kind Kind, entry Entry) bool {
 	isIndexed := true
-	switch kind {
-	case KindRule:
+	switch {
+	case kind == KindRule:
 		direction, rule, canMatch := indexRule(a.segment.networkID, entry)
 		if !canMatch {
 			return true
@@ -103,11 +103,11 @@ func (a *segmentAudit) checkIndexes(kind Kind, entry Entry) bool {
 		rules := &a.segment.classifiers[direction]
 		chunkIndex, ruleIndex, found := rules.locateRule(rule)
 		return found && rules.chunks[chunkIndex].rules[ruleIndex] == rule
-	case KindPort:
+	case kind.IsEndpoint():
 		if endpoint := entry.decodeEndpoint(a.segment.networkID); endpoint.isBoundTo(a.table.hostID) {
-			a.localPortCount++
-			local, _ := a.table.localPorts.Get(endpoint.PortID)
-			isIndexed = local == localPortEntry{networkID: endpoint.NetworkID, entry: entry}
+			a.localEndpointCount++
+			local, _ := a.table.localEndpoints.Get(endpoint.ID)
+			isIndexed = local == localEntry{networkID: endpoint.NetworkID, entry: entry}
 		}
 	}
 	a.segment.visitAddressKeys(entry, func(index *tree[Entry], key uint64) {

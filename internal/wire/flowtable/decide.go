@@ -47,182 +47,57 @@ func (r DropReason) String() string {
 // IsPolicy reports whether the path exists and a rule or default action denies the packet.
 func (r DropReason) IsPolicy() bool { return r == DropEgressDenied || r == DropIngressDenied }
 
-// A Verdict holds the deciding egress rule of the source and ingress rule of the destination.
-type Verdict struct {
-	Egress, Ingress RuleMatch
+// A Translation is how the headers of a packet change before it is output.
+type Translation struct {
+	DestinationMAC MAC
 }
-
-// IsAllowed reports whether both directions allow the packet.
-func (v Verdict) IsAllowed() bool { return v.Egress.Action == Allow && v.Ingress.Action == Allow }
-
-// A Dependency is the revision at which a decision consulted a segment.
-// Revision is 0 if the table lacked the segment.
-type Dependency struct {
-	NetworkID, Revision uint64
-}
-
-// Dependencies names the local port's segment and then, if consulted, a peer's.
-type Dependencies [2]Dependency
 
 // A Decision is the stateless result for one flow under one table.
 type Decision struct {
-	// Drop is DropNone if the table allows the packet's own direction.
-	Drop DropReason
+	// Drop is DropNone if the table allows the packet's own direction. With NextHopService, it applies unless the switch answers.
+	Drop    DropReason
+	NextHop NextHop
 	// ReverseAllowed is set if the table allows the reverse flow. After a policy drop,
 	// the packet then passes if it is a reply on a tracked connection.
 	ReverseAllowed bool
 	// IsGatewayPing is set by TraceFlow if the switch answers the packet itself.
 	IsGatewayPing bool
-	// Source, Destination and Verdict are valid unless Drop is a path drop.
+	// Source, Destination, Translation and Verdict are valid with NextHopEndpoint.
 	Source, Destination Endpoint
+	Translation         Translation
 	Verdict
 	Dependencies Dependencies
 	// ScannedRuleCount measures the work of the decision.
 	ScannedRuleCount int
 }
 
-// Decide evaluates the whole path of a flow. The path stages are the source check and the route
-// to the destination. The policy stage is the egress and ingress rules, for both directions.
+// Decide takes a flow through the stages: the source check, the next hop, the translation and the policy.
 // The sending and the receiving switch both call it. It does not allocate.
 func (t *Table) Decide(flow *Flow) (decision Decision) {
 	if flow.TunnelSource.IsValid() {
-		decision.Drop = t.resolveTunnelPath(flow, &decision)
+		// The tunnel header names the next hop, in whose network the source is then found.
+		if decision.Drop = t.resolveTunnelNextHop(flow, &decision); decision.Drop == DropNone {
+			decision.Drop = t.checkTunnelSource(flow, &decision)
+		}
 	} else {
-		decision.Drop = t.resolveLocalPath(flow, &decision)
+		if decision.Drop = t.checkLocalSource(flow, &decision); decision.Drop == DropNone {
+			decision.Drop = t.resolveNextHop(flow, &decision)
+		}
+		if decision.Drop != DropNone && t.isToService(flow, &decision.Source) {
+			decision.NextHop = NextHopService
+		}
 	}
 	if decision.Drop == DropNone && (decision.Source.Disabled || decision.Destination.Disabled) {
 		decision.Drop = DropPortDisabled
 	}
-	if decision.Drop != DropNone {
-		return decision
+	if decision.Drop == DropNone {
+		decision.NextHop, decision.Translation = NextHopEndpoint, translateHeaders(&decision.Destination)
+		t.applyPolicy(flow, &decision)
 	}
-	t.applyPolicy(flow, &decision)
 	return decision
 }
 
-func (t *Table) applyPolicy(flow *Flow, decision *Decision) {
-	source, destination := new(selectorSet), new(selectorSet)
-	source.addEndpoint(&decision.Source)
-	defer source.release()
-	destination.addEndpoint(&decision.Destination)
-	defer destination.release()
-	reverse := Flow{SourceIP: flow.DestinationIP, DestinationIP: flow.SourceIP, Protocol: flow.Protocol, DestinationPort: flow.SourcePort}
-	decision.Verdict = t.evaluateRules(source, destination, flow, &decision.ScannedRuleCount)
-	decision.ReverseAllowed = t.evaluateRules(destination, source, &reverse, &decision.ScannedRuleCount).IsAllowed()
-	if decision.Egress.Action == Deny {
-		decision.Drop = DropEgressDenied
-	} else if decision.Ingress.Action == Deny {
-		decision.Drop = DropIngressDenied
-	}
-}
-
-func (t *Table) evaluateRules(source, destination *selectorSet, flow *Flow, scannedRuleCount *int) Verdict {
-	egress := ruleQuery{getPacketFields(flow, flow.DestinationIP), source, destination}
-	ingress := ruleQuery{getPacketFields(flow, flow.SourceIP), destination, source}
-	return Verdict{Egress: t.classify(Egress, &egress, scannedRuleCount), Ingress: t.classify(Ingress, &ingress, scannedRuleCount)}
-}
-
-func (t *Table) classify(direction Direction, query *ruleQuery, scannedRuleCount *int) RuleMatch {
-	installed, found := t.segments.Get(query.target.networkID)
-	if !found {
-		return RuleMatch{Action: Deny}
-	}
-	rule, count := installed.classifiers[direction].findRule(query)
-	*scannedRuleCount += count
-	switch {
-	case rule != nil:
-		return rule.getMatch()
-	case direction == Egress:
-		return RuleMatch{Action: Allow}
-	default:
-		return RuleMatch{Action: Deny}
-	}
-}
-
-func (t *Table) resolveLocalPath(flow *Flow, decision *Decision) DropReason {
-	var found bool
-	if decision.Source, found = t.GetLocalEndpoint(flow.SourcePortID); !found {
-		return DropUnknownPort
-	}
-	decision.Destination, found = t.findEndpoint(decision.Source.NetworkID, flow.DestinationIP, &decision.Dependencies)
-	switch {
-	case decision.Source.MAC != flow.SourceMAC || !decision.Source.HasAddress(flow.SourceIP):
-		return DropSpoofedSource
-	case !found || decision.Destination.BindingCount == 0:
-		return DropNoDestination
-	default:
-		return DropNone
-	}
-}
-
-func (t *Table) resolveTunnelPath(flow *Flow, decision *Decision) DropReason {
-	var found bool
-	if decision.Destination, found = t.GetLocalEndpoint(flow.DestinationPortID); !found {
-		return DropUnknownPort
-	}
-	source := &decision.Source
-	*source, found = t.findEndpoint(decision.Destination.NetworkID, flow.SourceIP, &decision.Dependencies)
-	if !found || source.PortID != flow.SourcePortID || source.MAC != flow.SourceMAC || !decision.Destination.HasAddress(flow.DestinationIP) {
-		return DropStaleTunnel
-	}
-	reason := DropStaleTunnel
-	for _, binding := range source.Bindings[:source.BindingCount] {
-		if binding.TunnelAddress.Addr() != flow.TunnelSource {
-			continue
-		}
-		if binding.Fenced {
-			return DropFencedHost
-		}
-		if binding.HasPrivilegedTunnelPort && flow.IsTunnelPortUnprivileged {
-			return DropUnprivilegedTunnelPort
-		}
-		reason = DropNone
-	}
-	return reason
-}
-
-// FindEndpoint returns the port that has address in a network or one of its
-// direct peers. It does not allocate.
-func (t *Table) FindEndpoint(networkID uint64, address netip.Addr) (Endpoint, bool) {
-	return t.findEndpoint(networkID, address, new(Dependencies))
-}
-
-func (t *Table) findEndpoint(networkID uint64, address netip.Addr, dependencies *Dependencies) (Endpoint, bool) {
-	installed := t.consultSegment(networkID, &dependencies[0])
-	if installed == nil || !address.Is4() {
-		return Endpoint{}, false
-	}
-	if peerID, isPeered := installed.findPeer(address); isPeered {
-		if installed = t.consultSegment(peerID, &dependencies[1]); installed == nil {
-			return Endpoint{}, false
-		}
-	}
-	entry, found := installed.portsByAddress.Get(getAddressKey(address))
-	if !found {
-		return Endpoint{}, false
-	}
-	return entry.decodeEndpoint(installed.networkID), true
-}
-
-// consultSegment returns a network's segment, or nil, and records the lookup in dependency.
-func (t *Table) consultSegment(networkID uint64, dependency *Dependency) *segment {
-	*dependency = Dependency{NetworkID: networkID}
-	installed, found := t.segments.Get(networkID)
-	if found {
-		dependency.Revision = installed.revision
-	}
-	return installed
-}
-
-// IsCurrent reports whether t would repeat the decision that has these
-// dependencies. It is false after DropUnknownPort, which depends on every segment.
-func (t *Table) IsCurrent(dependencies *Dependencies) bool {
-	var current Dependencies
-	if t.consultSegment(dependencies[0].NetworkID, &current[0]) == nil {
-		return false
-	}
-	if peerID := dependencies[1].NetworkID; peerID != 0 {
-		t.consultSegment(peerID, &current[1])
-	}
-	return current == *dependencies
+// translateHeaders addresses a frame to its next hop. A guest sends the frames for other subnets to GatewayMAC.
+func translateHeaders(destination *Endpoint) Translation {
+	return Translation{DestinationMAC: destination.MAC}
 }

@@ -19,17 +19,26 @@ func GetGatewayIP(subnet netip.Prefix) netip.Addr {
 	return subnet.Masked().Addr().Next()
 }
 
-// IsGateway reports whether address is a gateway of the network.
+// IsGateway reports whether address is a gateway of the network. It does not allocate.
 func (t *Table) IsGateway(networkID uint64, address netip.Addr) bool {
-	network, _ := t.GetNetwork(networkID)
-	subnet, found := FindSubnet(&network, address)
-	return found && GetGatewayIP(subnet) == address
+	fields, found := t.openNetwork(networkID)
+	if !found {
+		return false
+	}
+	fields.readUvarint() // The tenant id.
+	fields.readUint16()  // The MTU.
+	for range fields.readCount() {
+		if subnet := fields.readPrefix(); subnet.Contains(address) {
+			return GetGatewayIP(subnet) == address
+		}
+	}
+	return false
 }
 
 // TraceFlow is Decide for a diagnosis, in which ICMP means an echo request. It also sets IsGatewayPing.
 func (t *Table) TraceFlow(flow *Flow) Decision {
 	decision := t.Decide(flow)
-	decision.IsGatewayPing = decision.Drop == DropNoDestination && flow.Protocol == protocolICMP && !decision.Source.Disabled &&
-		t.IsGateway(decision.Source.NetworkID, flow.DestinationIP)
+	decision.IsGatewayPing = decision.NextHop == NextHopService && decision.Drop == DropNoDestination && flow.Protocol == protocolICMP &&
+		flow.DestinationIP != broadcastIP
 	return decision
 }

@@ -98,7 +98,7 @@ func getOutcome(decision Decision) outcome {
 	if decision.Drop != DropNone && !decision.Drop.IsPolicy() {
 		return outcome{}
 	}
-	return outcome{decision.Source.PortID, decision.Destination.PortID, decision.Verdict, decision.ReverseAllowed}
+	return outcome{decision.Source.ID, decision.Destination.ID, decision.Verdict, decision.ReverseAllowed}
 }
 
 func (s linearScan) decideFlow(flow Flow) outcome {

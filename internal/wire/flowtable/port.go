@@ -69,36 +69,6 @@ func appendBinding(buffer []byte, binding Binding) []byte {
 	return appendBool(buffer, binding.Fenced)
 }
 
-// An Endpoint is the allocation-free view of a port entry that the packet path uses.
-type Endpoint struct {
-	PortID       uint64
-	NetworkID    uint64
-	MAC          MAC
-	Disabled     bool
-	BindingCount int
-	// Bindings have no TunnelMTU: see GetTunnelMTUs.
-	Bindings [maxBindingCount]Binding
-
-	// addresses and groups are sequences of length-prefixed items within the entry.
-	addresses, groups string
-	// extensions is the end of the entry, which most lookups do not need.
-	extensions string
-}
-
-// readEndpoint reads the fields of a port entry, which exclude both ids.
-func (d *decoder) readEndpoint(endpoint *Endpoint) {
-	copy(endpoint.MAC[:], d.readBytes(uint64(len(endpoint.MAC))))
-	endpoint.Disabled = d.readBool()
-	endpoint.BindingCount = int(d.readBounded(maxBindingCount))
-	for index := range endpoint.BindingCount {
-		endpoint.Bindings[index] = d.readBinding()
-	}
-	endpoint.addresses = d.readEncodedItems(d.readCount())
-	endpoint.groups = d.readEncodedItems(int(d.readBounded(maxGroupCount)))
-	d.readPrivilegedBindings(endpoint.Bindings[:endpoint.BindingCount])
-	endpoint.extensions = d.input
-}
-
 func (d *decoder) readBinding() Binding {
 	return Binding{HostID: d.readUvarint(), TunnelAddress: netip.AddrPortFrom(d.readAddress(), d.readUint16()), Fenced: d.readBool()}
 }
@@ -131,16 +101,9 @@ func (d *decoder) skipPort() {
 	}
 }
 
-func (e Entry) decodeEndpoint(networkID uint64) Endpoint {
-	key, fields := e.open()
-	endpoint := Endpoint{PortID: key.ID, NetworkID: networkID}
-	fields.readEndpoint(&endpoint)
-	return endpoint
-}
-
 func (e Entry) decodePort() Port {
 	endpoint := e.decodeEndpoint(0)
-	port := Port{ID: endpoint.PortID, MAC: endpoint.MAC, Disabled: endpoint.Disabled, Limits: endpoint.GetLimits()}
+	port := Port{ID: endpoint.ID, MAC: endpoint.MAC, Disabled: endpoint.Disabled, Limits: endpoint.GetLimits()}
 	port.PreviousBinding, _ = endpoint.GetPreviousBinding()
 	port.Bindings = append(port.Bindings, endpoint.Bindings[:endpoint.BindingCount]...)
 	for index := range port.Bindings {
@@ -154,41 +117,4 @@ func (e Entry) decodePort() Port {
 		port.Groups = append(port.Groups, group)
 	}
 	return port
-}
-
-func (e *Endpoint) iterateAddresses(yield func(netip.Addr) bool) {
-	for items := (decoder{input: e.addresses}); items.input != ""; {
-		if !yield(items.readAddress()) {
-			return
-		}
-	}
-}
-
-func (e *Endpoint) iterateGroups(yield func(string) bool) {
-	for items := (decoder{input: e.groups}); items.input != ""; {
-		if !yield(items.readString()) {
-			return
-		}
-	}
-}
-
-// HasAddress reports whether address is assigned to the port.
-func (e *Endpoint) HasAddress(address netip.Addr) bool {
-	var buffer [17]byte
-	encoded := appendAddress(buffer[:0], address)[1:]
-	for items := (decoder{input: e.addresses}); items.input != ""; {
-		if items.readString() == string(encoded) {
-			return true
-		}
-	}
-	return false
-}
-
-func (e *Endpoint) isBoundTo(hostID uint64) bool {
-	for _, binding := range e.Bindings[:e.BindingCount] {
-		if binding.HostID == hostID {
-			return true
-		}
-	}
-	return false
 }

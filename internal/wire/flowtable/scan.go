@@ -8,7 +8,7 @@ func DecideByScan(hostID uint64, flow *Flow, sets ...*EntrySet) Decision {
 		subsets[index] = set.selectPathEntries(flow)
 	}
 	decision := BuildTable(hostID, 0, subsets...).TraceFlow(flow)
-	if decision.Source.PortID == 0 || decision.Destination.PortID == 0 {
+	if decision.NextHop != NextHopEndpoint {
 		return decision
 	}
 	source, destination := new(selectorSet), new(selectorSet)
@@ -32,7 +32,7 @@ func DecideByScan(hostID uint64, flow *Flow, sets ...*EntrySet) Decision {
 	return BuildTable(hostID, 0, subsets...).Decide(flow)
 }
 
-// selectPathEntries returns the subset that resolves the two ports of flow.
+// selectPathEntries returns the subset that resolves the two endpoints of flow.
 func (s *EntrySet) selectPathEntries(flow *Flow) *EntrySet {
 	subset := NewEntrySet(s.networkID)
 	if entry, found := s.Get(Key{KindNetwork, s.networkID}); found {
@@ -41,9 +41,11 @@ func (s *EntrySet) selectPathEntries(flow *Flow) *EntrySet {
 	for _, entry := range s.entries[KindPeer].Scan {
 		subset.put(entry)
 	}
-	for id, entry := range s.entries[KindPort].Scan {
-		if endpoint := entry.decodeEndpoint(s.networkID); id == flow.SourcePortID || endpoint.HasAddress(flow.DestinationIP) {
-			subset.put(entry)
+	for _, kind := range endpointKinds {
+		for id, entry := range s.entries[kind].Scan {
+			if endpoint := entry.decodeEndpoint(s.networkID); id == flow.SourcePortID || endpoint.HasAddress(flow.DestinationIP) {
+				subset.put(entry)
+			}
 		}
 	}
 	return subset

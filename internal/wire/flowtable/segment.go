@@ -10,8 +10,8 @@ import (
 // indexes share the entries' bytes.
 type segment struct {
 	EntrySet
-	revision       uint64
-	portsByAddress tree[Entry]
+	revision           uint64
+	endpointsByAddress tree[Entry]
 	// peersByAddress is keyed by the first address of each CIDR. The CIDRs are disjoint.
 	peersByAddress tree[Entry]
 	classifiers    [2]classifier // By Direction.
@@ -25,9 +25,9 @@ func newSegment(networkID, revision uint64) *segment {
 }
 
 func (s *segment) clone(revision uint64) *segment {
-	cloned := &segment{revision: revision, portsByAddress: s.portsByAddress, peersByAddress: s.peersByAddress, classifiers: s.classifiers}
+	cloned := &segment{revision: revision, endpointsByAddress: s.endpointsByAddress, peersByAddress: s.peersByAddress, classifiers: s.classifiers}
 	cloned.copyFrom(&s.EntrySet)
-	cloned.portsByAddress.cloneForWrite()
+	cloned.endpointsByAddress.cloneForWrite()
 	cloned.peersByAddress.cloneForWrite()
 	return cloned
 }
@@ -42,17 +42,17 @@ func getAddressKey(address netip.Addr) uint64 {
 }
 
 // visitAddressKeys calls visit with the index and key of each IPv4 address of
-// a port entry, or of each IPv4 CIDR of a peer entry.
+// an endpoint entry, or of each IPv4 CIDR of a peer entry.
 func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], key uint64)) {
-	switch entry.Key().Kind {
-	case KindPort:
+	switch kind := entry.Key().Kind; {
+	case kind.IsEndpoint():
 		endpoint := entry.decodeEndpoint(s.networkID)
 		for address := range endpoint.iterateAddresses {
 			if address.Is4() {
-				visit(&s.portsByAddress, getAddressKey(address))
+				visit(&s.endpointsByAddress, getAddressKey(address))
 			}
 		}
-	case KindPeer:
+	case kind == KindPeer:
 		for _, cidr := range entry.decodePeer().CIDRs {
 			if cidr.Addr().Is4() {
 				visit(&s.peersByAddress, getAddressKey(cidr.Addr()))

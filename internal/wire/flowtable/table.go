@@ -17,13 +17,13 @@ type Table struct {
 	revision uint64
 	digest   Digest
 	segments tree[*segment]
-	// localPorts holds, by port id, the ports that are bound to hostID.
-	localPorts        tree[localPortEntry]
-	localPortRevision uint64
-	cache             *SegmentCache // nil except on an emulated host.
+	// localEndpoints holds, by id, the endpoints that are bound to hostID.
+	localEndpoints tree[localEntry]
+	localRevision  uint64
+	cache          *SegmentCache // nil except on an emulated host.
 }
 
-type localPortEntry struct {
+type localEntry struct {
 	networkID uint64
 	entry     Entry
 }
@@ -105,16 +105,16 @@ func (t *Table) ListPeers(networkID uint64) (peers []Peer) {
 
 // GetLocalPort returns a port that is bound to the table's host.
 func (t *Table) GetLocalPort(portID uint64) (LocalPort, bool) {
-	local, found := t.localPorts.Get(portID)
+	local, found := t.localEndpoints.Get(portID)
 	if !found {
 		return LocalPort{}, false
 	}
 	return LocalPort{Port: local.entry.decodePort(), NetworkID: local.networkID}, true
 }
 
-// GetLocalEndpoint is GetLocalPort without allocation.
+// GetLocalEndpoint returns an endpoint that is bound to the table's host. It does not allocate.
 func (t *Table) GetLocalEndpoint(portID uint64) (Endpoint, bool) {
-	local, found := t.localPorts.Get(portID)
+	local, found := t.localEndpoints.Get(portID)
 	if !found {
 		return Endpoint{}, false
 	}
@@ -126,18 +126,18 @@ func (t *Table) GetLocalEndpoint(portID uint64) (Endpoint, bool) {
 // if no delta in between named a local port.
 func (t *Table) ListChangedLocalPorts(previous *Table) (portIDs []uint64) {
 	if previous == nil {
-		return t.localPorts.Keys()
+		return t.localEndpoints.Keys()
 	}
-	if previous.localPortRevision == t.localPortRevision {
+	if previous.localRevision == t.localRevision {
 		return nil
 	}
-	for portID, current := range t.localPorts.Scan {
-		if earlier, _ := previous.localPorts.Get(portID); earlier != current {
+	for portID, current := range t.localEndpoints.Scan {
+		if earlier, _ := previous.localEndpoints.Get(portID); earlier != current {
 			portIDs = append(portIDs, portID)
 		}
 	}
-	for portID := range previous.localPorts.Scan {
-		if _, found := t.localPorts.Get(portID); !found {
+	for portID := range previous.localEndpoints.Scan {
+		if _, found := t.localEndpoints.Get(portID); !found {
 			portIDs = append(portIDs, portID)
 		}
 	}

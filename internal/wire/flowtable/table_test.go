@@ -111,6 +111,29 @@ func TestDecideChecksThePath(t *testing.T) {
 	}
 }
 
+func TestOnlyAnEnabledPortWithItsMACReachesTheServices(t *testing.T) {
+	for name, test := range map[string]struct {
+		modify   func(*Flow, *Port)
+		expected NextHop
+	}{
+		"gateway": {func(*Flow, *Port) {}, NextHopService},
+		"broadcast": {func(f *Flow, _ *Port) {
+			f.SourceIP, f.DestinationIP = netip.IPv4Unspecified(), netip.MustParseAddr("255.255.255.255")
+		}, NextHopService},
+		"port":               {func(f *Flow, _ *Port) { f.DestinationIP = GetPortAddress(1, 12) }, NextHopEndpoint},
+		"unassigned address": {func(f *Flow, _ *Port) { f.DestinationIP = f.DestinationIP.Next() }, NextHopNone},
+		"spoofed MAC":        {func(f *Flow, _ *Port) { f.SourceMAC[5]++ }, NextHopNone},
+		"disabled port":      {func(_ *Flow, p *Port) { p.Disabled = true }, NextHopNone},
+		"unbound port":       {func(_ *Flow, p *Port) { p.Bindings = nil }, NextHopNone},
+	} {
+		flow, source := newFlow(1, 11, 1, 12), NewPort(1, 11, localHostID)
+		flow.DestinationIP = GetGatewayIP(getCIDR(1))
+		test.modify(&flow, &source)
+		table := putEntries(t, newPeeredTable(), source.Encode(), Network{ID: 1, CIDRs: []netip.Prefix{getCIDR(1)}}.Encode())
+		require.Equal(t, test.expected, table.Decide(&flow).NextHop, name)
+	}
+}
+
 func TestChangeInvalidatesOnlyDependentDecisions(t *testing.T) {
 	table := newPeeredTable()
 	next := putEntries(t, table, NewPort(1, 13, 2).Encode())

@@ -44,8 +44,8 @@ func NewDecision(decision *flowtable.Decision) *Decision {
 	if decision.Drop != flowtable.DropNone {
 		converted.DropReason = decision.Drop.String()
 	}
-	if decision.Drop == flowtable.DropNone || decision.Drop.IsPolicy() {
-		converted.DestinationPortId = decision.Destination.PortID
+	if decision.NextHop == flowtable.NextHopEndpoint {
+		converted.DestinationPortId = decision.Destination.ID
 		converted.Egress = newRuleMatch(decision.Source.NetworkID, decision.Egress)
 		converted.Ingress = newRuleMatch(decision.Destination.NetworkID, decision.Ingress)
 	}

@@ -81,7 +81,7 @@ func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, r
 	default:
 		flow, hostID := traced.flow, desired.Destination.Bindings[0].HostID
 		if hostID != traced.hostID {
-			flow.TunnelSource, flow.DestinationPortID = desired.Source.Bindings[sourceIndex].TunnelAddress.Addr(), desired.Destination.PortID
+			flow.TunnelSource, flow.DestinationPortID = desired.Source.Bindings[sourceIndex].TunnelAddress.Addr(), desired.Destination.ID
 			// Only the receiver checks a fence. A port that migrates to the sender's host also gets the packet there.
 			isDeliveredLocally := desired.Destination.BindingCount > 1 && desired.Destination.Bindings[1].HostID == traced.hostID
 			if desired.Drop == flowtable.DropNone && desired.Source.Bindings[sourceIndex].Fenced && !isDeliveredLocally {

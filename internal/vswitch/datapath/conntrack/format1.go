@@ -30,7 +30,7 @@ const (
 func decodeFormat1Entry(encoded []byte) Entry {
 	order, state := binary.NativeEndian, encoded[format1StateOffset]
 	tuple := packet.Tuple{
-		SourceIP: [4]byte(encoded[16:]), DestinationIP: [4]byte(encoded[20:]),
+		SourceIP: packet.MapIPv4([4]byte(encoded[16:])), DestinationIP: packet.MapIPv4([4]byte(encoded[20:])),
 		SourcePort: order.Uint16(encoded[24:]), DestinationPort: order.Uint16(encoded[26:]), Protocol: encoded[28],
 	}
 	entry := Entry{Key: NewKey(order.Uint64(encoded), order.Uint64(encoded[8:]), &tuple), IsReplied: state&format1BothSent == format1BothSent}

@@ -1,47 +1,20 @@
 package conntrack
 
 import (
-	"encoding/binary"
 	"math/bits"
-	"net/netip"
 
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
-// ipv4MappedPrefix is the low half of ::ffff:0.0.0.0.
-const ipv4MappedPrefix = 0xffff << 32
-
-// An Address is an IPv6 address, or an IPv4-mapped one. Unlike netip.Addr, it has no pointer.
-type Address struct {
-	high, low uint64
-}
-
-// NewAddress converts an address in network byte order.
-func NewAddress(bytes [16]byte) Address {
-	return Address{binary.BigEndian.Uint64(bytes[:]), binary.BigEndian.Uint64(bytes[8:])}
-}
-
-func mapIPv4(bytes [4]byte) Address {
-	return Address{low: ipv4MappedPrefix | uint64(binary.BigEndian.Uint32(bytes[:]))}
-}
-
-// ToAddr converts the address, and unmaps an IPv4 address.
-func (a Address) ToAddr() netip.Addr {
-	var bytes [16]byte
-	binary.BigEndian.PutUint64(bytes[:], a.high)
-	binary.BigEndian.PutUint64(bytes[8:], a.low)
-	return netip.AddrFrom16(bytes).Unmap()
-}
-
 // A Key identifies one direction of a connection. Its layout is part of the file format: see record.
 type Key struct {
 	SourcePortID, DestinationPortID uint64
-	SourceIP, DestinationIP         Address
+	SourceIP, DestinationIP         packet.Address
 	SourcePort, DestinationPort     uint16
 	Protocol                        uint8
 }
 
-// NewKey returns the key of an IPv4 packet.
+// NewKey returns the key of a packet.
 func NewKey(sourcePortID, destinationPortID uint64, tuple *packet.Tuple) (key Key) {
 	key.Set(sourcePortID, destinationPortID, tuple)
 	return key
@@ -50,7 +23,7 @@ func NewKey(sourcePortID, destinationPortID uint64, tuple *packet.Tuple) (key Ke
 // Set is NewKey without a copy.
 func (k *Key) Set(sourcePortID, destinationPortID uint64, tuple *packet.Tuple) {
 	k.SourcePortID, k.DestinationPortID = sourcePortID, destinationPortID
-	k.SourceIP, k.DestinationIP = mapIPv4(tuple.SourceIP), mapIPv4(tuple.DestinationIP)
+	k.SourceIP, k.DestinationIP = tuple.SourceIP, tuple.DestinationIP
 	k.SourcePort, k.DestinationPort, k.Protocol = tuple.SourcePort, tuple.DestinationPort, tuple.Protocol
 }
 
@@ -86,8 +59,8 @@ func (k *Key) getHash(seed *hashSeed) uint32 {
 	return uint32(mixWords(sum, uint64(k.Protocol)^seed[3]))
 }
 
-func (s *hashSeed) hashEnd(portID uint64, address Address, port uint16) uint64 {
-	return mixWords(mixWords(portID^s[0], address.high^s[1])^uint64(port), address.low^s[2])
+func (s *hashSeed) hashEnd(portID uint64, address packet.Address, port uint16) uint64 {
+	return mixWords(mixWords(portID^s[0], address.High^s[1])^uint64(port), address.Low^s[2])
 }
 
 // mixWords is the folded multiplication of wyhash.

@@ -35,12 +35,12 @@ type portUsage struct {
 	referenceCount int
 	// exemptCounts has the number of entries that are isUncounted, and exemptPeers their destinations. exemptMutex guards both.
 	exemptCounts map[exemptPath]int64
-	exemptPeers  map[Address]exemptPeer
+	exemptPeers  map[packet.Address]exemptPeer
 	exemptMutex  sync.Mutex
 }
 
 type exemptPath struct {
-	sourceIP          Address
+	sourceIP          packet.Address
 	destinationPortID uint64
 }
 
@@ -54,7 +54,7 @@ func (u *portUsage) countExemption(key Key, amount int64) {
 	u.exemptMutex.Lock()
 	defer u.exemptMutex.Unlock()
 	if u.exemptCounts == nil {
-		u.exemptCounts, u.exemptPeers = make(map[exemptPath]int64), make(map[Address]exemptPeer)
+		u.exemptCounts, u.exemptPeers = make(map[exemptPath]int64), make(map[packet.Address]exemptPeer)
 	}
 	u.closedCount.Add(amount)
 	path := exemptPath{key.SourceIP, key.DestinationPortID}
@@ -70,7 +70,7 @@ func (u *portUsage) countExemption(key Key, amount int64) {
 }
 
 // findExemptPortID returns the destination of the exempt entries from sourcePortID to destinationIP, or 0.
-func (t *Table) findExemptPortID(sourcePortID uint64, destinationIP Address) uint64 {
+func (t *Table) findExemptPortID(sourcePortID uint64, destinationIP packet.Address) uint64 {
 	usage := t.usages.get(sourcePortID)
 	if usage == nil {
 		return 0

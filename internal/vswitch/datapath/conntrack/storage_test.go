@@ -208,7 +208,7 @@ func TestRecordLayout(t *testing.T) {
 	records := make([]record, 1)
 	actual := &records[0]
 	actual.key.Set(1, 2, &packet.Tuple{
-		SourceIP: [4]byte{10, 0, 0, 2}, DestinationIP: [4]byte{10, 0, 0, 3}, SourcePort: 3, DestinationPort: 4, Protocol: 6,
+		SourceIP: packet.MapIPv4([4]byte{10, 0, 0, 2}), DestinationIP: packet.MapIPv4([4]byte{10, 0, 0, 3}), SourcePort: 3, DestinationPort: 4, Protocol: 6,
 	})
 	actual.expiresAt.Store(5)
 	actual.sides[initiator] = tcpSide{end: 6, maxEnd: 7, maxWindow: 8, maxAcknowledgment: 9, hasAcknowledged: true}

@@ -28,7 +28,7 @@ func openTable(t testing.TB, config Config) *Table {
 
 func newKey(portID uint64, protocol uint8, flowIndex int) Key {
 	return NewKey(portID, 100, &packet.Tuple{
-		SourceIP: [4]byte{10, 0, 0, 2}, DestinationIP: [4]byte{10, 0, 0, 3},
+		SourceIP: packet.MapIPv4([4]byte{10, 0, 0, 2}), DestinationIP: packet.MapIPv4([4]byte{10, 0, 0, 3}),
 		Protocol: protocol, SourcePort: uint16(flowIndex), DestinationPort: uint16(80 + flowIndex>>16),
 	})
 }

@@ -11,43 +11,20 @@
 package flowcache
 
 import (
-	"encoding/binary"
 	"hash/maphash"
+	"unsafe"
 
 	"norvale.example/fabric/internal/platform/linux"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 const (
+	// entrySize is two cache lines. A larger Result does not compile.
+	entrySize          = 128
 	initialBucketCount = 64
 	// Up to maxSparseBucketCount, few buckets have a second entry, which Prefetch would miss.
 	maxSparseBucketCount = 1 << 17
 )
-
-// A packedKey is a Key without padding, which is hashed and compared in one step.
-type packedKey [5]uint64
-
-func packKey(key *Key) packedKey {
-	join := func(low, high []byte) uint64 {
-		return uint64(binary.LittleEndian.Uint32(low)) | uint64(binary.LittleEndian.Uint32(high))<<32
-	}
-	last := uint64(key.SourcePort) | uint64(key.DestinationPort)<<16 |
-		uint64(binary.LittleEndian.Uint16(key.SourceMAC[4:]))<<32 | uint64(key.Protocol)<<48
-	if key.IsTunnel {
-		last |= 1 << 56
-	}
-	if key.IsTunnelPortUnprivileged {
-		last |= 1 << 57
-	}
-	return packedKey{
-		key.SourcePortID, key.DestinationPortID, join(key.SourceIP[:], key.DestinationIP[:]), join(key.TunnelSource[:], key.SourceMAC[:]), last,
-	}
-}
-
-// isEqualTo is faster than ==, which calls the runtime.
-func (p *packedKey) isEqualTo(other *packedKey) bool {
-	return (p[0]^other[0])|(p[1]^other[1])|(p[2]^other[2])|(p[3]^other[3])|(p[4]^other[4]) == 0
-}
 
 // An entry has what a hit reads, in two cache lines.
 type entry struct {
@@ -55,6 +32,7 @@ type entry struct {
 	// tableRevision is the table at which the dependencies were last found current.
 	tableRevision uint64
 	result        Result
+	_             [entrySize - unsafe.Sizeof(packedKey{}) - 8 - unsafe.Sizeof(Result{})]byte
 }
 
 // entryMetadata has the rest of an entry.
@@ -67,9 +45,11 @@ type entryMetadata struct {
 type Cache struct {
 	seed maphash.Seed
 	// buckets and entryMetadata.next are indexes of entries. Index 0 is unused and ends a chain.
-	buckets      []uint32
-	entries      []entry
-	metadata     []entryMetadata
+	buckets  []uint32
+	entries  []entry
+	metadata []entryMetadata
+	// wideKeys is valid for the entries whose key has wideFlag. Its other pages stay untouched.
+	wideKeys     []wideKey
 	lastReplaced uint32
 	// prefetchedIndexes[predictionCount:] predict the entries of the next lookups. After them, lastIndex does.
 	prefetchedIndexes []uint32
@@ -84,6 +64,7 @@ func New(capacity int) *Cache {
 	return &Cache{
 		seed: maphash.MakeSeed(), buckets: make([]uint32, initialBucketCount),
 		entries: linux.AllocateOffHeap[entry](capacity + 1)[:1], metadata: linux.AllocateOffHeap[entryMetadata](capacity + 1),
+		wideKeys: linux.AllocateOffHeap[wideKey](capacity + 1),
 	}
 }
 
@@ -91,6 +72,7 @@ func New(capacity int) *Cache {
 func (c *Cache) Close() {
 	linux.FreeOffHeap(c.entries)
 	linux.FreeOffHeap(c.metadata)
+	linux.FreeOffHeap(c.wideKeys)
 }
 
 // Len returns the number of entries, stale ones included.
@@ -98,16 +80,17 @@ func (c *Cache) Len() int { return len(c.entries) - 1 }
 
 // Lookup returns the decision of table for key, valid until the next Lookup.
 func (c *Cache) Lookup(table *flowtable.Table, key *Key) (result *Result, isHit bool) {
-	packed := packKey(key)
+	var packed packedKey
+	packed.pack(key)
 	index := c.predictIndex()
 	hash := c.entries[index].result.Hash
-	if index == 0 || !c.entries[index].key.isEqualTo(&packed) {
-		hash = uint32(maphash.Comparable(c.seed, packed))
-		index = c.find(hash, &packed)
+	if index == 0 || !c.hasKey(index, key, &packed) {
+		hash = c.hashKey(key, &packed)
+		index = c.find(hash, key, &packed)
 	}
 	isHit = index != 0
 	if !isHit {
-		index = c.insert(hash, &packed)
+		index = c.insert(hash, key, &packed)
 	}
 	c.lastIndex = index
 	cached := &c.entries[index]
@@ -138,7 +121,9 @@ func (c *Cache) predictIndex() uint32 {
 // It sets values[i] to the RecordHint of the entry that most likely has keys[i].
 func (c *Cache) Prefetch(keys []Key, values []uint32) {
 	for index := range keys {
-		values[index] = uint32(maphash.Comparable(c.seed, packKey(&keys[index])))
+		var packed packedKey
+		packed.pack(&keys[index])
+		values[index] = c.hashKey(&keys[index], &packed)
 	}
 	for index, hash := range values {
 		values[index] = *c.getBucket(hash)
@@ -146,7 +131,7 @@ func (c *Cache) Prefetch(keys []Key, values []uint32) {
 	c.prefetchedIndexes, c.predictionCount = append(c.prefetchedIndexes[:0], values...), 0
 	for index, entryIndex := range values {
 		cached := &c.entries[entryIndex]
-		c.prefetchSum += cached.key[0] + uint64(cached.result.actionCount)
+		c.prefetchSum += cached.key[0] + uint64(cached.result.outputCount)
 		values[index] = cached.result.RecordHint
 	}
 }
@@ -155,15 +140,15 @@ func (c *Cache) getBucket(hash uint32) *uint32 {
 	return &c.buckets[hash&uint32(len(c.buckets)-1)]
 }
 
-func (c *Cache) find(hash uint32, key *packedKey) (index uint32) {
+func (c *Cache) find(hash uint32, key *Key, packed *packedKey) (index uint32) {
 	index = *c.getBucket(hash)
-	for index != 0 && !c.entries[index].key.isEqualTo(key) {
+	for index != 0 && !c.hasKey(index, key, packed) {
 		index = c.metadata[index].next
 	}
 	return index
 }
 
-func (c *Cache) insert(hash uint32, key *packedKey) uint32 {
+func (c *Cache) insert(hash uint32, key *Key, packed *packedKey) uint32 {
 	index := uint32(len(c.entries))
 	if len(c.entries) == cap(c.entries) {
 		index = c.evictOldest()
@@ -173,7 +158,10 @@ func (c *Cache) insert(hash uint32, key *packedKey) uint32 {
 		}
 		c.entries = c.entries[:index+1]
 	}
-	c.entries[index].key = *key
+	c.entries[index].key = *packed
+	if packed.isWide() {
+		c.wideKeys[index] = key.getWideKey()
+	}
 	c.addToChain(index, hash)
 	return index
 }

@@ -111,13 +111,13 @@ func (m *model) scanRules(direction flowtable.Direction, targetIP, remoteIP [4]b
 func (m *model) getPort(ip [4]byte) *flowtable.Port { return &m.ports[ip[1]][ip[3]-2] }
 
 func (m *model) isAllowed(tuple packet.Tuple) bool {
-	return m.scanRules(flowtable.Egress, tuple.SourceIP, tuple.DestinationIP, tuple.DestinationPort) &&
-		m.scanRules(flowtable.Ingress, tuple.DestinationIP, tuple.SourceIP, tuple.DestinationPort)
+	return m.scanRules(flowtable.Egress, tuple.SourceIP.As4(), tuple.DestinationIP.As4(), tuple.DestinationPort) &&
+		m.scanRules(flowtable.Ingress, tuple.DestinationIP.As4(), tuple.SourceIP.As4(), tuple.DestinationPort)
 }
 
 func (m *model) hasPath(key *Key) bool {
-	source, destination := m.getPort(key.SourceIP), m.getPort(key.DestinationIP)
-	if source.ID != key.SourcePortID || key.SourceIP[1] != key.DestinationIP[1] && !m.isPeered {
+	source, destination := m.getPort(key.SourceIP.As4()), m.getPort(key.DestinationIP.As4())
+	if source.ID != key.SourcePortID || key.SourceIP.As4()[1] != key.DestinationIP.As4()[1] && !m.isPeered {
 		return false
 	}
 	if key.IsTunnel {
@@ -139,7 +139,7 @@ func (m *model) generateKey() Key {
 
 func newKey(source, destination flowtable.Port, sourcePort, destinationPort uint16) Key {
 	return Key{Origin: Origin{SourcePortID: source.ID}, SourceMAC: source.MAC, Tuple: packet.Tuple{
-		SourceIP: source.Addresses[0].As4(), DestinationIP: destination.Addresses[0].As4(),
+		SourceIP: packet.MapIPv4(source.Addresses[0].As4()), DestinationIP: packet.MapIPv4(destination.Addresses[0].As4()),
 		Protocol: packet.ProtocolUDP, SourcePort: sourcePort, DestinationPort: destinationPort,
 	}}
 }
@@ -156,12 +156,12 @@ func TestCacheEqualsLinearScanAcrossVersions(t *testing.T) {
 			keys = append(keys, m.generateKey(), m.generateKey())
 			for _, key := range keys {
 				actual, isHit := cache.Lookup(m.table, &key)
-				require.Equal(t, m.hasPath(&key), actual.HasPath())
-				if !actual.HasPath() {
+				require.Equal(t, m.hasPath(&key), actual.NextHop == flowtable.NextHopEndpoint)
+				if actual.NextHop != flowtable.NextHopEndpoint {
 					continue
 				}
-				destination := m.getPort(key.DestinationIP)
-				isLocal := slices.Contains(actual.GetActions(), Action{Kind: OutputPort})
+				destination := m.getPort(key.DestinationIP.As4())
+				isLocal := slices.Contains(actual.GetOutputs(), Output{})
 				require.Equal(t,
 					[...]any{m.isAllowed(key.Tuple), m.isAllowed(key.Reverse()), destination.ID, destination.Bindings[0].HostID == 1},
 					[...]any{actual.Drop == flowtable.DropNone, actual.IsReverseAllowed, actual.DestinationPortID, isLocal})

@@ -5,16 +5,29 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// A field that packKey omitted would give one flow the verdict of another.
-func TestEveryBitOfKeyChangesPackedKey(t *testing.T) {
-	var key Key
-	seen := map[packedKey]bool{packKey(&key): true}
+// A bit that the cache ignored would give one flow the verdict of another.
+func TestEveryBitOfKeySelectsAnotherEntry(t *testing.T) {
+	ipv4, ipv6 := packet.MapIPv4([4]byte{}), packet.Address{}
+	for _, tuple := range []packet.Tuple{{SourceIP: ipv4, DestinationIP: ipv4}, {SourceIP: ipv6, DestinationIP: ipv6}} {
+		requireDistinctEntries(t, Key{Tuple: tuple})
+	}
+}
+
+func requireDistinctEntries(t *testing.T, base Key) {
+	table, cache, key := flowtable.NewTable(1), New(1024), base
+	defer cache.Close()
+	cache.Lookup(table, &key)
 	requireDistinct := func() {
-		require.False(t, seen[packKey(&key)], "%+v", key)
-		seen[packKey(&key)] = true
-		key = Key{}
+		for _, expected := range []bool{false, true} {
+			_, isHit := cache.Lookup(table, &key)
+			require.Equal(t, expected, isHit, "%+v", key)
+		}
+		key = base
 	}
 	var visit func(reflect.Value)
 	visit = func(value reflect.Value) {
@@ -32,7 +45,7 @@ func TestEveryBitOfKeyChangesPackedKey(t *testing.T) {
 			requireDistinct()
 		default:
 			for bit := range value.Type().Bits() {
-				value.SetUint(1 << bit)
+				value.SetUint(value.Uint() ^ 1<<bit)
 				requireDistinct()
 			}
 		}

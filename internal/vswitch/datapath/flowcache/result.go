@@ -26,60 +26,53 @@ type Key struct {
 }
 
 // A Result is the part of a flowtable.Decision that forwarding needs.
-// After a path drop, only Drop is set.
+// Without flowtable.NextHopEndpoint, only NextHop and Drop are set.
 type Result struct {
-	DestinationPortID                   uint64
-	SourceTenantID, DestinationTenantID uint64
+	DestinationPortID uint64
+	SourceTenantID    uint64
 	// Hash is constant for a key during the life of the cache.
 	Hash uint32
 	// RecordHint is the last conntrack.Packet.RecordHint of the flow. It is no part of the decision.
 	RecordHint uint32
 	// IsMigrating is set if either port has two bindings.
 	IsMigrating bool
+	NextHop     flowtable.NextHop
 	// Drop is DropNone if the flow's own direction is allowed.
 	Drop             flowtable.DropReason
 	IsReverseAllowed bool
 	// IsToService is set if the deciding ingress rule names destination ports.
 	IsToService bool
 
-	actionCount uint8
-	actions     [maxActionCount]Action
-}
-
-// HasPath reports whether the flow is allowed or only a rule denies it.
-func (r *Result) HasPath() bool {
-	return r.Drop == flowtable.DropNone || r.Drop.IsPolicy()
+	Translation flowtable.Translation
+	outputCount uint8
+	outputs     [maxOutputCount]Output
 }
 
 func decide(table *flowtable.Table, key *Key) (Result, flowtable.Dependencies) {
-	flow := newFlow(key.Tuple)
+	flow := newFlow(&key.Tuple)
 	flow.SourcePortID, flow.SourceMAC = key.SourcePortID, key.SourceMAC
 	if key.IsTunnel {
 		flow.TunnelSource, flow.DestinationPortID = netip.AddrFrom4(key.TunnelSource), key.DestinationPortID
 		flow.IsTunnelPortUnprivileged = key.IsTunnelPortUnprivileged
 	}
 	decision := table.Decide(&flow)
-	result := Result{Drop: decision.Drop, IsReverseAllowed: decision.ReverseAllowed}
-	if !result.HasPath() {
+	result := Result{NextHop: decision.NextHop, Drop: decision.Drop, IsReverseAllowed: decision.ReverseAllowed}
+	if result.NextHop != flowtable.NextHopEndpoint {
 		return result, decision.Dependencies
 	}
 	source, destination := &decision.Source, &decision.Destination
-	result.DestinationPortID = destination.PortID
+	result.DestinationPortID, result.Translation = destination.ID, decision.Translation
 	result.SourceTenantID = table.GetTenantID(source.NetworkID)
-	result.DestinationTenantID = result.SourceTenantID
-	if destination.NetworkID != source.NetworkID {
-		result.DestinationTenantID = table.GetTenantID(destination.NetworkID)
-	}
 	result.IsToService = decision.Ingress.HasPortRange
 	result.IsMigrating = source.BindingCount > 1 || destination.BindingCount > 1
-	result.setActions(table.HostID(), &key.Origin, destination)
+	result.setOutputs(table.HostID(), &key.Origin, destination)
 	return result, decision.Dependencies
 }
 
-func newFlow(tuple packet.Tuple) flowtable.Flow {
+func newFlow(tuple *packet.Tuple) flowtable.Flow {
 	return flowtable.Flow{
-		SourceIP:        netip.AddrFrom4(tuple.SourceIP),
-		DestinationIP:   netip.AddrFrom4(tuple.DestinationIP),
+		SourceIP:        tuple.SourceIP.ToAddr(),
+		DestinationIP:   tuple.DestinationIP.ToAddr(),
 		Protocol:        tuple.Protocol,
 		SourcePort:      tuple.SourcePort,
 		DestinationPort: tuple.DestinationPort,

@@ -23,7 +23,7 @@ const (
 type datagramKey struct {
 	id                      uint16
 	protocol                uint8
-	sourceIP, destinationIP [4]byte
+	sourceIP, destinationIP packet.Address
 	origin                  flowcache.Origin
 }
 

@@ -197,7 +197,7 @@ func parseUpdates(data []byte) ([]update, bool) {
 func parseUpdate(data []byte) (parsed update) {
 	parsed.Key = conntrack.Key{
 		SourcePortID: byteOrder.Uint64(data), DestinationPortID: byteOrder.Uint64(data[8:]),
-		SourceIP: conntrack.NewAddress([16]byte(data[16:])), DestinationIP: conntrack.NewAddress([16]byte(data[32:])),
+		SourceIP: packet.NewAddress([16]byte(data[16:])), DestinationIP: packet.NewAddress([16]byte(data[32:])),
 		SourcePort: byteOrder.Uint16(data[48:]), DestinationPort: byteOrder.Uint16(data[50:]), Protocol: data[52],
 	}
 	parsed.TCPState = conntrack.TCPState(data[53])

@@ -197,7 +197,7 @@ func (r *Replicator) mayHaveRunBeforeRestart(portID uint64) bool {
 }
 
 func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint) {
-	portID := endpoint.PortID
+	portID := endpoint.ID
 	previous, hasPrevious := endpoint.GetPreviousBinding()
 	isTarget := endpoint.Bindings[0].HostID != r.table.HostID()
 	other := endpoint.Bindings[1] // It is zero unless the port is migrating.
@@ -352,7 +352,7 @@ func GetInitiatorTenantID(table *flowtable.Table, key *conntrack.Key) uint64 {
 		destination, _ := table.GetLocalEndpoint(key.DestinationPortID)
 		source, _ = table.FindEndpoint(destination.NetworkID, key.SourceIP.ToAddr())
 	}
-	if source.PortID != key.SourcePortID {
+	if source.ID != key.SourcePortID {
 		return conntrack.UnknownTenantID
 	}
 	return table.GetTenantID(source.NetworkID)

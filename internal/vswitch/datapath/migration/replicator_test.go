@@ -127,7 +127,8 @@ func (h *testHost) applyTable(next *flowtable.Table) {
 }
 
 func newUpdate(sourcePort uint16, state conntrack.TCPState) update {
-	tuple := packet.Tuple{SourcePort: sourcePort, Protocol: packet.ProtocolTCP}
+	address := packet.MapIPv4([4]byte{})
+	tuple := packet.Tuple{SourceIP: address, DestinationIP: address, SourcePort: sourcePort, Protocol: packet.ProtocolTCP}
 	return update{Entry: conntrack.Entry{
 		Key: conntrack.NewKey(clientPortID, serverPortID, &tuple), ExpiresIn: 100, Age: 5,
 		IsReplied: true, TCPState: state, TCPOptions: [2]conntrack.TCPOptions{0x17, 0x38}, HasSYN: true, SYNEnd: 1234,

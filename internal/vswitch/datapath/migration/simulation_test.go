@@ -229,7 +229,7 @@ func (s *simulation) sendPacket(flow *simulatedFlow, sender *simulatedPort, flag
 
 func newSimulatedFlow(protocol uint8, sourcePort uint16) *simulatedFlow {
 	tuple := packet.Tuple{
-		SourceIP: [4]byte{10, 0, 0, clientPortID}, DestinationIP: [4]byte{10, 0, 0, serverPortID}, SourcePort: sourcePort, Protocol: protocol,
+		SourceIP: packet.MapIPv4([4]byte{10, 0, 0, clientPortID}), DestinationIP: packet.MapIPv4([4]byte{10, 0, 0, serverPortID}), SourcePort: sourcePort, Protocol: protocol,
 	}
 	return &simulatedFlow{conntrack.NewKey(clientPortID, serverPortID, &tuple), map[uint64]uint32{}, map[uint64]uint32{}}
 }

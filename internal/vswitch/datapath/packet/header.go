@@ -93,7 +93,7 @@ var byteOrder = binary.BigEndian
 // A Tuple identifies one direction of a transport connection. Both ports of an
 // ICMP echo message are its identifier. Other packets without ports have zero.
 type Tuple struct {
-	SourceIP, DestinationIP     [4]byte
+	SourceIP, DestinationIP     Address
 	SourcePort, DestinationPort uint16
 	Protocol                    uint8
 }
@@ -222,8 +222,8 @@ func (h *Header) parseIPv4(ip []byte) (headerLength int, ok bool) {
 		FragmentOffset: int(fragment&ipOffsetMask) * fragmentUnit,
 	}
 	h.Protocol = ip[ipProtocolOffset]
-	h.SourceIP = [4]byte(ip[ipSourceOffset:])
-	h.DestinationIP = [4]byte(ip[ipDestinationOffset:])
+	h.SourceIP = MapIPv4([4]byte(ip[ipSourceOffset:]))
+	h.DestinationIP = MapIPv4([4]byte(ip[ipDestinationOffset:]))
 	headerLength = int(ip[0]&0x0f) * 4
 	return headerLength, headerLength >= IPv4HeaderSize && headerLength <= len(ip)
 }

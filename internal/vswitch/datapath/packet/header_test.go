@@ -100,7 +100,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func decodeTuple(ip *layers.IPv4) (Tuple, bool) {
-	tuple := Tuple{SourceIP: [4]byte(ip.SrcIP), DestinationIP: [4]byte(ip.DstIP), Protocol: uint8(ip.Protocol)}
+	tuple := Tuple{SourceIP: MapIPv4([4]byte(ip.SrcIP)), DestinationIP: MapIPv4([4]byte(ip.DstIP)), Protocol: uint8(ip.Protocol)}
 	var err error
 	switch {
 	case ip.FragOffset > 0:

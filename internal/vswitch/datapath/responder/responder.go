@@ -30,16 +30,16 @@ func (r *Request) AnswerARP(buffer []byte) []byte {
 	}
 	// A reply for the sender's own address would fail its duplicate address detection.
 	target, found := r.Table.FindEndpoint(sender.NetworkID, netip.AddrFrom4(arp.TargetIP))
-	if found && target.PortID != sender.PortID && target.NetworkID == sender.NetworkID {
+	if found && target.ID != sender.ID && target.NetworkID == sender.NetworkID {
 		return arp.AppendReply(buffer, target.MAC)
 	}
-	if r.isGateway(sender.NetworkID, arp.TargetIP) {
+	if r.Table.IsGateway(sender.NetworkID, netip.AddrFrom4(arp.TargetIP)) {
 		return arp.AppendReply(buffer, flowtable.GatewayMAC)
 	}
 	return nil
 }
 
-// AnswerIPv4 appends the reply to the frame that header describes to buffer, or returns nil.
+// AnswerIPv4 appends the reply to the frame that header describes to buffer, or returns nil. The frame's next hop must be flowtable.NextHopService.
 func (r *Request) AnswerIPv4(buffer []byte, header *packet.Header) []byte {
 	isPing := header.Protocol == packet.ProtocolICMP && header.ICMPType == packet.ICMPEchoRequest
 	isDHCP := header.Protocol == packet.ProtocolUDP && header.DestinationPort == dhcpServerPort
@@ -51,14 +51,13 @@ func (r *Request) AnswerIPv4(buffer []byte, header *packet.Header) []byte {
 		return nil
 	}
 	transport := r.Frame[header.TransportOffset:header.End]
-	isToGateway := r.isGateway(sender.NetworkID, header.DestinationIP)
 	switch {
-	case isDHCP && (isToGateway || header.DestinationIP == broadcastIP):
+	case isDHCP:
 		return r.answerDHCP(buffer, transport[packet.UDPHeaderSize:])
-	case isPing && isToGateway && sender.HasAddress(netip.AddrFrom4(header.SourceIP)):
+	case header.DestinationIP != packet.MapIPv4(broadcastIP) && sender.HasAddress(header.SourceIP.ToAddr()):
 		addresses := packet.Addresses{
 			SourceMAC: flowtable.GatewayMAC, DestinationMAC: sender.MAC,
-			SourceIP: header.DestinationIP, DestinationIP: header.SourceIP,
+			SourceIP: header.DestinationIP.As4(), DestinationIP: header.SourceIP.As4(),
 		}
 		return addresses.AppendEchoReply(buffer, transport)
 	default:
@@ -73,13 +72,13 @@ func (r *Request) AnswerOversized(buffer []byte, header *packet.Header) []byte {
 	}
 	sender, _ := r.getSender()
 	network, _ := r.Table.GetNetwork(sender.NetworkID)
-	subnet, found := flowtable.FindSubnet(&network, netip.AddrFrom4(header.SourceIP))
+	subnet, found := flowtable.FindSubnet(&network, header.SourceIP.ToAddr())
 	if !found {
 		return nil
 	}
 	addresses := packet.Addresses{
 		SourceMAC: flowtable.GatewayMAC, DestinationMAC: sender.MAC,
-		SourceIP: flowtable.GetGatewayIP(subnet).As4(), DestinationIP: header.SourceIP,
+		SourceIP: flowtable.GetGatewayIP(subnet).As4(), DestinationIP: header.SourceIP.As4(),
 	}
 	return addresses.AppendFragmentationNeeded(buffer, r.Frame, header, r.MaxMTU)
 }
@@ -87,8 +86,4 @@ func (r *Request) AnswerOversized(buffer []byte, header *packet.Header) []byte {
 func (r *Request) getSender() (sender flowtable.Endpoint, isValid bool) {
 	sender, found := r.Table.GetLocalEndpoint(r.PortID)
 	return sender, found && !sender.Disabled && sender.MAC == packet.GetSourceMAC(r.Frame)
-}
-
-func (r *Request) isGateway(networkID uint64, ip [4]byte) bool {
-	return r.Table.IsGateway(networkID, netip.AddrFrom4(ip))
 }
