@@ -43,7 +43,11 @@ func main() {
 }
 
 func runBenchmark(ctx context.Context, o *options) (err error) {
-	if err := testbed.CheckRequirements("ovs-vswitchd", "iperf3", "ethtool", "taskset", "sysctl", "ping"); err != nil {
+	programs := []string{"iperf3", "ethtool", "taskset", "sysctl", "ping"}
+	if slices.Contains(o.systemNames, ovsName) {
+		programs = append(programs, "ovs-vswitchd")
+	}
+	if err := testbed.CheckRequirements(programs...); err != nil {
 		return fmt.Errorf("%w (run as root, after `apt-get install openvswitch-switch iperf3 ethtool iproute2 iputils-ping procps`)", err)
 	}
 	if o.duration < time.Second || o.duration%time.Second != 0 {
