@@ -3,6 +3,7 @@ package testutil
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,12 +99,24 @@ func GetSimulatedNetwork(t testing.TB) *simnet.Network {
 	return network
 }
 
-// GetNetwork returns the simulated network if Simulate runs the test, and otherwise tcp.System.
+// GetNetwork returns the simulated network if Simulate runs the test, and otherwise that of the kernel.
 func GetNetwork(t testing.TB) tcp.Network {
 	if network, isSimulated := simulatedNetworks.Load(t); isSimulated {
 		return network.(tcp.Network)
 	}
-	return tcp.System
+	return kernelNetwork{tcp.System}
+}
+
+// A kernelNetwork lets a test close a listener and open it again. A child process that another test has just forked
+// holds the socket until its exec.
+type kernelNetwork struct{ tcp.Network }
+
+func (n kernelNetwork) Listen(address string) (net.Listener, error) {
+	for deadline := time.Now().Add(Timeout); ; time.Sleep(time.Millisecond) {
+		if listener, err := n.Network.Listen(address); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return listener, err
+		}
+	}
 }
 
 // Listen listens at address on the test's network, until the test ends.

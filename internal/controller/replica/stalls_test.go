@@ -15,7 +15,10 @@ import (
 )
 
 func TestKeyedWriteOnAConnectionFromBeforeAStallIsRefused(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testKeyedWriteOnAConnectionFromBeforeAStallIsRefused)
+}
+
+func testKeyedWriteOnAConnectionFromBeforeAStallIsRefused(t *testing.T) {
 	var server *httptest.Server
 	var stalled *testReplica
 	startReplicaPair(t, "secret", func(opened *testReplica, config replica.Config) {

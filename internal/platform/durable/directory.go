@@ -105,8 +105,11 @@ func (d *Directory) Recreate() error {
 // Path returns the directory's path.
 func (d *Directory) Path() string { return d.path }
 
-// Close releases the lock.
-func (d *Directory) Close() error { return d.identityFile.Close() }
+// Close releases the lock, also if a child process that has not reached its exec yet shares the descriptor.
+func (d *Directory) Close() error {
+	_ = unix.Flock(int(d.identityFile.Fd()), unix.LOCK_UN) // It fails only without an open file, which Close reports.
+	return d.identityFile.Close()
+}
 
 // GetIdentity returns the identity of file, which belongs to the directory. The caller stores it in
 // the file and compares it after a restart. It differs if file was replaced by a copy, or if a copy
