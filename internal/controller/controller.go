@@ -45,7 +45,9 @@ type Config struct {
 	CertificateLifetime time.Duration
 	// Network carries all of the replica's connections. The default is tcp.System.
 	Network tcp.Network
-	Logger  *slog.Logger
+	// GetDescriptorLimit replaces the process's limit of open files, unless it is nil.
+	GetDescriptorLimit func() int
+	Logger             *slog.Logger
 }
 
 type controller struct {
@@ -157,6 +159,7 @@ func (c *controller) openReplica() (err error) {
 		Authority:           c.authority,
 		CertificateLifetime: c.CertificateLifetime,
 		Network:             c.Network,
+		GetDescriptorLimit:  c.GetDescriptorLimit,
 		PeerListener:        c.peerListener,
 		SwitchListener:      c.switchListener,
 		Registerer:          registry,

@@ -8,7 +8,8 @@
 //   - The connections use at most a fixed share of the process's descriptors. No stream is refused or closed while a standby
 //     holds one.
 //   - Handshakes and resyncs compute on at most half of the processors, in the order of their priorities.
-//   - A switch that has a stream costs a replica that is not current no handshake and no resync.
+//   - A switch that has a stream costs a replica that is not current no handshake and no resync. Nor does any switch that sends a
+//     request cost a replica that is starting.
 //   - A request is not authenticated. Besides its commit proof, which is, it affects only its own connection's turn.
 package acceptor
 
@@ -24,6 +25,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -37,6 +39,10 @@ const (
 	// Refused switches are told to return retrySpacing apart, after between minRetryDelay and protocol.MaxRetryDelay.
 	retrySpacing  = 250 * time.Microsecond
 	minRetryDelay = 100 * time.Millisecond
+	// Until the end of the startup, sampleBurstCount switches without an admission request are admitted at once, and then one per
+	// sampleInterval. Every connected switch is at most a few seconds behind, so their Hellos still expose a rollback of all replicas.
+	sampleBurstCount = 32
+	sampleInterval   = 5 * time.Millisecond
 )
 
 // A Replica judges admission requests. sourceIP is that of the connection.
@@ -52,24 +58,34 @@ type Replica interface {
 	GetPriority(request *protocol.AdmissionRequest, sourceIP netip.Addr) Priority
 }
 
+// Process describes the process of a replica. The zero value is this process, after its startup.
+type Process struct {
+	// GetDescriptorLimit returns the limit of open files, which can change.
+	GetDescriptorLimit func() int
+	// IsStarting reports whether the replica is loading a state with which it expects to be current. Handshakes would delay that.
+	IsStarting func() bool
+	// GetStartupDone returns a channel that is closed when the replica begins its wait for commit proofs, or needs none.
+	GetStartupDone func() <-chan struct{}
+}
+
 // Config holds the dependencies of an Acceptor.
 type Config struct {
 	Replica Replica
 	// TLS is a result of pki.Credentials.NewServerConfig.
 	TLS *tls.Config
-	// GetDescriptorLimit returns the process's limit of open files, which can change.
-	GetDescriptorLimit func() int
-	Registerer         prometheus.Registerer
-	Logger             *slog.Logger
+	Process
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
 }
 
 // An Acceptor admits the connections of one listener.
 type Acceptor struct {
-	config      Config
-	metrics     *metrics
-	scheduler   scheduler
-	descriptors descriptorTable
-	currency    currencyMonitor
+	config        Config
+	metrics       *metrics
+	scheduler     scheduler
+	descriptors   descriptorTable
+	currency      currencyMonitor
+	sampleLimiter *rate.Limiter
 
 	retryMutex    sync.Mutex
 	lastRetryTime time.Time
@@ -77,13 +93,17 @@ type Acceptor struct {
 
 // New returns an acceptor without connections.
 func New(config Config) *Acceptor {
-	a := &Acceptor{config: config, currency: currencyMonitor{getStaleness: config.Replica.GetStaleness}}
+	a := &Acceptor{config: config, currency: currencyMonitor{replica: config.Replica, isStarting: config.IsStarting}}
+	a.sampleLimiter = rate.NewLimiter(rate.Every(sampleInterval), sampleBurstCount)
+	if config.GetDescriptorLimit == nil {
+		a.config.GetDescriptorLimit = getProcessDescriptorLimit
+	}
 	a.config.TLS = config.TLS.Clone()
 	a.config.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, hello.Conn.(*handshakeConnection).admit(hello.SupportedProtos)
 	}
 	a.scheduler.freeCount = (runtime.GOMAXPROCS(0) + 1) / 2
-	a.descriptors.setLimit(config.GetDescriptorLimit())
+	a.descriptors.setLimit(a.config.GetDescriptorLimit())
 	a.metrics = newMetrics(config.Registerer, a)
 	return a
 }
@@ -94,6 +114,7 @@ func (a *Acceptor) Serve(ctx context.Context, listener net.Listener, serve func(
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	a.currency.pollStartup()
 	group.Go(func() { a.runMonitors(ctx) })
 	for ctx.Err() == nil {
 		c, err := a.acceptConnection(listener)
@@ -158,13 +179,14 @@ func (a *Acceptor) runMonitors(ctx context.Context) {
 			a.descriptors.setLimit(a.config.GetDescriptorLimit())
 			a.evictExcess()
 		case <-currencyTicks:
-			a.currency.update()
+			a.currency.pollStartup()
+			a.currency.getGate(true)
 		}
 	}
 }
 
 // IsCurrent reports whether the replica takes switches that have a stream.
-func (a *Acceptor) IsCurrent() bool { return a.currency.update() == nil }
+func (a *Acceptor) IsCurrent() bool { return a.currency.getGate(true) == nil }
 
 // scheduleRetry returns when a refused switch should dial this replica again. The more are refused, the longer each waits.
 func (a *Acceptor) scheduleRetry() time.Duration {

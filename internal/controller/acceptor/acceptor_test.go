@@ -39,8 +39,9 @@ type fixture struct {
 	address     string
 	credentials *pki.Credentials
 
-	staleness, descriptorLimit atomic.Int64
-	knowsOutdatedTable         atomic.Bool
+	staleness, descriptorLimit     atomic.Int64
+	knowsOutdatedTable, isStarting atomic.Bool
+	startupDone                    chan struct{}
 
 	mutex sync.Mutex
 	// proofs are those that the replica has observed, and admittedIDs the hosts in the order of their handshakes.
@@ -53,7 +54,7 @@ func simulate(t *testing.T, test func(*testing.T, *fixture)) {
 		authority, err := pki.NewAuthority()
 		require.NoError(t, err)
 		listener := testutil.Listen(t, "127.0.0.1:0")
-		f := &fixture{t: t, address: listener.Addr().String(), proofs: map[string]bool{}}
+		f := &fixture{t: t, address: listener.Addr().String(), proofs: map[string]bool{}, startupDone: make(chan struct{})}
 		f.credentials = protocoltest.IssueCredentials(t, authority, pki.Identity{Role: pki.RoleReplica, Name: "replica"})
 		f.descriptorLimit.Store(descriptorLimit)
 		config := f.credentials.NewServerConfig(tls.RequireAnyClientCert)
@@ -67,7 +68,10 @@ func simulate(t *testing.T, test func(*testing.T, *fixture)) {
 			return getCertificate(hello)
 		}
 		f.acceptor = New(Config{
-			Replica: f, TLS: config, GetDescriptorLimit: func() int { return int(f.descriptorLimit.Load()) }, Logger: testutil.NewLogger(t),
+			Replica: f, TLS: config, Logger: testutil.NewLogger(t), Process: Process{
+				GetDescriptorLimit: func() int { return int(f.descriptorLimit.Load()) }, IsStarting: f.isStarting.Load,
+				GetStartupDone: func() <-chan struct{} { return f.startupDone },
+			},
 		})
 		f.acceptor.scheduler.freeCount = 1
 		var serving sync.WaitGroup
@@ -152,7 +156,10 @@ func (f *fixture) startClient(request *protocol.AdmissionRequest) *client {
 		defer close(c.ended)
 		defer c.socket.Close()
 		if request != nil {
-			c.err = connection.CompleteHandshake(request, func(status *protocol.AdmissionStatus) { c.statuses <- status })
+			c.err = connection.CompleteHandshake(request, func(status *protocol.AdmissionStatus) error {
+				c.statuses <- status
+				return nil
+			})
 		}
 		if c.err == nil {
 			_, c.err = connection.Write([]byte{map[bool]byte{true: 1}[request.GetIsStandby()]})
@@ -303,6 +310,32 @@ func TestLaggingReplicaDefersOnlySwitchesThatItCannotHelp(t *testing.T) {
 		abandoned.socket.Close() // Its own replica has caught up too.
 		time.Sleep(settlingDelay + deliveryTime)
 		require.Equal(t, []uint64{1}, f.listAdmitted()[4:])
+	})
+}
+
+func TestStartingReplicaTakesProofsAndOnlyASampleOfHandshakes(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fixture) {
+		f.descriptorLimit.Store(20_000)
+		f.isStarting.Store(true)
+		time.Sleep(2 * limitCheckInterval)
+		deferred := f.startClients(1, &protocol.AdmissionRequest{HostId: 1, CommitProof: []byte("proof")})[0]
+		require.True(t, f.hasProof("proof"))
+		const clientCount = 160
+		var dialing sync.WaitGroup
+		for range clientCount {
+			dialing.Go(func() { f.startClient(nil) })
+		}
+		dialing.Wait()
+		time.Sleep(deliveryTime / 2)
+		require.NotEmpty(t, f.listAdmitted())
+		require.LessOrEqual(t, len(f.listAdmitted()), sampleBurstCount+int(deliveryTime/sampleInterval))
+		close(f.startupDone)
+		time.Sleep(deliveryTime / 4)
+		require.Len(t, f.listAdmitted(), clientCount)
+
+		f.isStarting.Store(false)
+		require.True(t, (<-deferred.statuses).IsDeferred)
+		require.True(t, (<-deferred.statuses).IsAdmitted)
 	})
 }
 

@@ -43,9 +43,10 @@ type Connection struct {
 	tcp.Conn
 	Permit Permit
 
-	acceptor   *Acceptor
-	descriptor descriptor
-	evicted    chan struct{} // Closed when the acceptor closes the socket.
+	acceptor           *Acceptor
+	descriptor         descriptor
+	hasRequestedStream bool
+	evicted            chan struct{} // Closed when the acceptor closes the socket.
 }
 
 // GetSourceIP returns the address of the switch's end.
@@ -66,8 +67,14 @@ func (c *Connection) AcceptTLS(ctx context.Context, transport net.Conn) (*tls.Co
 	return server, err
 }
 
-// BecomeStandby follows a Standby message. It fails if the budget of descriptors has no room for a standby.
-func (c *Connection) BecomeStandby() error { return c.setClass(classStandby) }
+// BecomeStandby follows a Standby message. It fails if the budget of descriptors has no room for a standby. A switch that has
+// requested a stream is being redirected, and sends its Hello next.
+func (c *Connection) BecomeStandby() error {
+	if c.hasRequestedStream {
+		return nil
+	}
+	return c.setClass(classStandby)
+}
 
 // BecomeStream follows a Hello. It fails if the budget of descriptors has no room for a stream.
 func (c *Connection) BecomeStream() error { return c.setClass(classStream) }
@@ -108,16 +115,16 @@ func (c *Connection) isAbandoned() bool {
 // returns a channel that is closed once it would be.
 func (c *Connection) reviewRequest(request *protocol.AdmissionRequest) (current <-chan struct{}) {
 	replica := c.acceptor.config.Replica
-	if isHandled := replica.ObserveCommitProof(request.CommitProof); !isHandled || !request.HasStream || request.IsStandby {
+	if isHandled := replica.ObserveCommitProof(request.CommitProof); !isHandled || request.IsStandby {
 		return nil
 	}
-	if current = c.acceptor.currency.update(); current == nil || replica.HasAnswerWithoutQuorum(request, c.GetSourceIP()) {
+	if current = c.acceptor.currency.getGate(request.HasStream); current == nil || replica.HasAnswerWithoutQuorum(request, c.GetSourceIP()) {
 		return nil
 	}
 	return current
 }
 
-// WaitUntilPreferable returns nil once this replica would serve the sender of request better than that switch's own replica.
+// WaitUntilPreferable returns nil once this replica would serve the sender of request better than that switch's own replica, if any.
 // It calls beginWait before it waits.
 func (c *Connection) WaitUntilPreferable(ctx context.Context, request *protocol.AdmissionRequest, beginWait func() error) error {
 	current := c.reviewRequest(request)
@@ -151,7 +158,8 @@ type handshakeConnection struct {
 	connection *Connection
 	ctx        context.Context
 	// isComputing is set from the admission to the end of the handshake.
-	isComputing bool
+	isComputing   bool
+	hasSentStatus bool
 	// request is nil if the switch has sent none. Such a switch cannot read a status.
 	request *protocol.AdmissionRequest
 }
@@ -171,6 +179,7 @@ func (h *handshakeConnection) Read(buffer []byte) (int, error) {
 // admit follows the ClientHello, which has the given ALPN protocols. It returns nil once the handshake may compute.
 func (h *handshakeConnection) admit(protocols []string) error {
 	h.request = protocol.FindAdmissionRequest(protocols)
+	h.connection.hasRequestedStream = h.request != nil && !h.request.IsStandby
 	err := h.waitForTurn()
 	if err == nil && h.connection.isAbandoned() {
 		err = errAbandoned
@@ -179,16 +188,18 @@ func (h *handshakeConnection) admit(protocols []string) error {
 		delay := h.connection.acceptor.scheduleRetry()
 		h.sendStatus(&protocol.AdmissionStatus{Refusal: refusal.reason, RetryMilliseconds: uint32(delay.Milliseconds())})
 	}
-	h.isComputing = err == nil
+	if h.isComputing = err == nil; h.isComputing && h.hasSentStatus {
+		h.sendStatus(&protocol.AdmissionStatus{IsAdmitted: true})
+	}
 	return err
 }
 
 func (h *handshakeConnection) waitForTurn() error {
 	c, target := h.connection, classHandshake
-	if h.request != nil {
-		if err := c.WaitUntilPreferable(h.ctx, h.request, h.beginDeferral); err != nil {
-			return err
-		}
+	if h.request == nil {
+		h.waitForSample()
+	} else if err := c.WaitUntilPreferable(h.ctx, h.request, h.beginDeferral); err != nil {
+		return err
 	}
 	if h.request.GetIsStandby() {
 		target = classStandby
@@ -199,8 +210,23 @@ func (h *handshakeConnection) waitForTurn() error {
 	return h.waitForPermit()
 }
 
+// waitForSample is the deferral of a switch of 0.3.0, whose commit proof needs a handshake.
+func (h *handshakeConnection) waitForSample() {
+	if a := h.connection.acceptor; a.config.GetStartupDone != nil {
+		select {
+		case <-a.config.GetStartupDone():
+		case <-time.After(a.sampleLimiter.Reserve().Delay()):
+		case <-h.ctx.Done():
+		}
+	}
+}
+
 func (h *handshakeConnection) beginDeferral() error {
-	if err := h.connection.setClass(classDeferred); err != nil {
+	target := classHandshake
+	if h.request.HasStream {
+		target = classDeferred
+	}
+	if err := h.connection.setClass(target); err != nil {
 		return err
 	}
 	certificate, err := h.connection.acceptor.config.TLS.GetCertificate(nil)
@@ -241,6 +267,7 @@ func (h *handshakeConnection) waitForPermit() error {
 
 func (h *handshakeConnection) sendStatus(status *protocol.AdmissionStatus) {
 	if h.request != nil {
+		h.hasSentStatus = true
 		status.StalenessMilliseconds = uint32(h.connection.acceptor.config.Replica.GetStaleness().Milliseconds())
 		_ = framing.WriteMessage(h.Conn, status) // The next check of the socket or the handshake reports the error.
 	}

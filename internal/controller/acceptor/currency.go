@@ -15,30 +15,50 @@ const (
 	settlingDelay = 300 * time.Millisecond
 )
 
-// A currencyMonitor tells whether this replica would serve a switch better than a replica that lags.
-type currencyMonitor struct {
-	getStaleness func() time.Duration
+// A gate blocks its waiters while it is closed. The zero value is open.
+type gate struct{ opened chan struct{} }
 
-	mutex   sync.Mutex
-	lagTime time.Time     // When the replica was last seen to lag.
-	settled chan struct{} // Nil unless a caller waits.
+func (g *gate) setOpen(isOpen bool) {
+	switch {
+	case isOpen && g.opened != nil:
+		close(g.opened)
+		g.opened = nil
+	case !isOpen && g.opened == nil:
+		g.opened = make(chan struct{})
+	}
 }
 
-// update returns nil if the replica is current. Otherwise it returns a channel that is closed once it is.
-func (m *currencyMonitor) update() <-chan struct{} {
-	isLagging := m.getStaleness() > maxCurrentStaleness
+// A currencyMonitor tells which switches this replica should take.
+type currencyMonitor struct {
+	replica    Replica
+	isStarting func() bool
+
+	mutex   sync.Mutex
+	lagTime time.Time // When the replica was last seen to lag.
+	// started is open for switches without a stream, and current for all.
+	started, current gate
+}
+
+// pollStartup is separate from getGate, because isStarting may take the lock of Raft.
+func (m *currencyMonitor) pollStartup() {
+	isStarting := m.isStarting != nil && m.isStarting()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.started.setOpen(!isStarting)
+}
+
+// getGate returns nil if the replica takes a switch with hasStream. Otherwise it returns a channel that is closed once it does.
+func (m *currencyMonitor) getGate(hasStream bool) <-chan struct{} {
+	isLagging := m.replica.GetStaleness() > maxCurrentStaleness
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
 	if isLagging {
 		m.lagTime = now
 	}
-	switch isCurrent := now.Sub(m.lagTime) >= settlingDelay; {
-	case isCurrent && m.settled != nil:
-		close(m.settled)
-		m.settled = nil
-	case !isCurrent && m.settled == nil:
-		m.settled = make(chan struct{})
+	m.current.setOpen(now.Sub(m.lagTime) >= settlingDelay)
+	if hasStream {
+		return m.current.opened
 	}
-	return m.settled
+	return m.started.opened
 }

@@ -29,7 +29,7 @@ type class int
 
 const (
 	classUnidentified class = iota // It has sent no ClientHello.
-	classDeferred                  // It waits before its handshake until this replica is current.
+	classDeferred                  // Its switch has another stream, and this replica is not current.
 	classStandby
 	classHandshake // It is to become a stream.
 	classStream
@@ -38,8 +38,7 @@ const (
 
 var classNames = [classCount]string{"unidentified", "deferred", "standby", "handshake", "stream"}
 
-// GetDescriptorLimit returns the process's current limit of open files.
-func GetDescriptorLimit() int {
+func getProcessDescriptorLimit() int {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
 	return int(min(limit.Cur, math.MaxInt32))

@@ -22,15 +22,13 @@ type connectionState struct {
 	accepted *acceptor.Connection
 	// previousAddress is that field of the Hello.
 	previousAddress string
+	helloTime       time.Time
 }
 
 func newAcceptor(r *Reconciler) *acceptor.Acceptor {
 	config := r.config
-	if config.GetDescriptorLimit == nil {
-		config.GetDescriptorLimit = acceptor.GetDescriptorLimit
-	}
 	return acceptor.New(acceptor.Config{
-		Replica: admissionJudge{r}, TLS: pki.WithoutExpiryCheck(config.TLS), GetDescriptorLimit: config.GetDescriptorLimit,
+		Replica: admissionJudge{r}, TLS: pki.WithoutExpiryCheck(config.TLS), Process: config.Process,
 		Registerer: config.Registerer, Logger: config.Logger,
 	})
 }
@@ -103,6 +101,6 @@ func (s *session) receiveHello() (_ *protocol.Hello, err error) {
 	s.featureLevel, s.softwareVersion = hello.FeatureLevel, sanitizeText(hello.SoftwareVersion)
 	s.processID, s.hasPrivilegedTunnelPort = hello.ProcessId, hello.HasPrivilegedTunnelPort
 	s.installationID, s.helloVersion = hello.InstallationId, hello.Version
-	s.isCopy, s.previousAddress = hello.IsCopy, sanitizeText(hello.PreviousAddress)
+	s.isCopy, s.previousAddress, s.helloTime = hello.IsCopy, sanitizeText(hello.PreviousAddress), time.Now()
 	return hello, s.accepted.BecomeStream()
 }

@@ -63,20 +63,3 @@ func testStandbyIsAdmittedOnlyOnceItsReplicaIsCurrent(t *testing.T) {
 	s.SendHello()
 	f.waitForAppliedVersion(1, s.Synchronize(1).Version)
 }
-
-func TestRedirectReturnsTheSwitchesThatCameFromTheReplica(t *testing.T) {
-	testutil.Simulate(t, testRedirectReturnsTheSwitchesThatCameFromTheReplica)
-}
-
-func testRedirectReturnsTheSwitchesThatCameFromTheReplica(t *testing.T) {
-	f := newFixture(t)
-	resident, returning := f.startSwitch(1), f.newSwitch(2)
-	returning.Connect(f.address, func(hello *protocol.Hello) { hello.PreviousAddress = "recovered" })
-	f.waitForAppliedVersion(2, returning.Synchronize(1).Version)
-	f.reconciler.redirectSwitches(2, 2, "recovered")
-	f.reconciler.redirectSwitches(2, 0, "balanced")
-	f.reconciler.redirectSwitches(2, 2, "added")
-	isRedirect := func(message *protocol.ReplicaMessage) bool { return message.PreferredAddress != "" }
-	require.Equal(t, "recovered", returning.ReceiveUntil(isRedirect).PreferredAddress)
-	require.Equal(t, "added", resident.ReceiveUntil(isRedirect).PreferredAddress)
-}

@@ -14,7 +14,10 @@ const (
 	// Each interval moves one in redirectDivisor of the difference between two replicas.
 	redirectDivisor = 32
 	// minImbalance keeps a small fabric from moving switches at all.
-	minImbalance = 8
+	minImbalance     = 8
+	toleranceDivisor = 8
+	// failureDetectionDelay bounds the time from a switch's failover until the stream counts show the failure.
+	failureDetectionDelay = 3 * time.Second
 )
 
 func (r *Reconciler) getReplicaList() *protocol.ReplicaList {
@@ -46,41 +49,73 @@ func (r *Reconciler) announceReplicas(announced *protocol.ReplicaList) *protocol
 	return current
 }
 
-// rebalance redirects a few switches to the replica that has the fewest.
+// rebalance redirects a few switches to the replica that has the fewest. Only the maintenance goroutine calls it.
 func (r *Reconciler) rebalance() {
 	if _, staleness := r.getStaleness(); staleness > heartbeatInterval {
 		return
 	}
-	streamCounts := r.config.Tracker.CountStreams()
+	streamCounts, addresses := r.config.Tracker.CountStreams(), r.config.Source.ListSwitchAddresses()
 	for _, replicaName := range r.config.Tracker.ListSilentReplicas(time.Now()) {
 		delete(streamCounts, replicaName)
 	}
-	address, count := planRedirects(streamCounts, r.config.Source.ListSwitchAddresses())
-	r.redirectSwitches(count, countExcess(streamCounts), address)
+	r.balancedTimes = updateBalancedTimes(r.balancedTimes, streamCounts, addresses)
+	if address, count := planRedirects(streamCounts, addresses); count > 0 {
+		r.redirectSwitches(count, getMaxResidentCount(streamCounts), address)
+	}
 }
 
-// redirectSwitches first returns the switches that came from address, so that a replica's failure and recovery move no others.
-// Without any, it takes at most excessCount others. Each switch keeps its stream until the replica at address can take over.
-func (r *Reconciler) redirectSwitches(maxCount, excessCount int, address string) {
-	advised := r.selectSessions(maxCount, func(s *session) bool { return s.previousAddress == address })
-	if len(advised) == 0 {
-		advised = r.selectSessions(min(maxCount, excessCount), func(*session) bool { return true })
+// updateBalancedTimes returns, by the address of each other replica, when it last ran with about as many streams as this one, or more.
+func updateBalancedTimes(previous map[string]time.Time, streamCounts map[string]int, addresses map[string]string) map[string]time.Time {
+	times, ownCount := map[string]time.Time{}, streamCounts[enforcement.LocalReplica]
+	for name, address := range addresses {
+		if count, isRunning := streamCounts[name]; isRunning && ownCount-count <= getTolerance(ownCount) {
+			times[address] = time.Now()
+		} else {
+			times[address] = previous[address]
+		}
+	}
+	delete(times, addresses[enforcement.LocalReplica])
+	return times
+}
+
+// isDisplaced reports whether the switch has left another replica since that last had its share of the switches.
+func (r *Reconciler) isDisplaced(s *session) bool {
+	balancedTime, isMember := r.balancedTimes[s.previousAddress]
+	return isMember && s.helloTime.After(balancedTime.Add(-failureDetectionDelay))
+}
+
+// redirectSwitches returns displaced switches to address, so that a replica's failure and recovery move no others. Without any,
+// it takes from the switches that are not displaced, while those exceed maxResidentCount. Each switch keeps its stream until the
+// replica at address can take over.
+func (r *Reconciler) redirectSwitches(maxCount, maxResidentCount int, address string) {
+	residentCount := 0
+	advised := r.selectSessions(maxCount, func(s *session) bool {
+		if !r.isDisplaced(s) {
+			residentCount++
+			return false
+		}
+		return s.previousAddress == address
+	})
+	if excessCount := residentCount - maxResidentCount; len(advised) == 0 && excessCount > 0 {
+		advised = r.selectSessions(min(maxCount, excessCount), func(s *session) bool { return !r.isDisplaced(s) })
 	}
 	r.metrics.redirects.Add(float64(len(advised)))
 	broadcastMessage(advised, &protocol.ReplicaMessage{PreferredAddress: address})
 }
 
-// countExcess returns by how much this replica's streams exceed the mean and its random variation.
-func countExcess(streamCounts map[string]int) int {
-	totalCount := 0
+// getMaxResidentCount returns the most streams that a replica can have while none differs from it by more than the tolerance.
+func getMaxResidentCount(streamCounts map[string]int) int {
+	totalCount, replicaCount := 0, len(streamCounts)
 	for _, count := range streamCounts {
 		totalCount += count
 	}
-	meanCount := totalCount / max(1, len(streamCounts))
-	return max(0, streamCounts[enforcement.LocalReplica]-meanCount-meanCount/32)
+	otherCount := replicaCount - 1
+	return max((totalCount+otherCount*minImbalance)/replicaCount, toleranceDivisor*totalCount/(toleranceDivisor*replicaCount-otherCount))
 }
 
-// planRedirects tolerates a difference of an eighth, so that host churn moves no other switch.
+// getTolerance returns the difference from ownCount that moves no switch, so that host churn moves no other.
+func getTolerance(ownCount int) int { return max(minImbalance, ownCount/toleranceDivisor) }
+
 func planRedirects(streamCounts map[string]int, addresses map[string]string) (address string, count int) {
 	ownCount := streamCounts[enforcement.LocalReplica]
 	lowestCount := ownCount
@@ -90,7 +125,7 @@ func planRedirects(streamCounts map[string]int, addresses map[string]string) (ad
 		}
 	}
 	difference := ownCount - lowestCount
-	if difference <= max(minImbalance, ownCount/8) {
+	if difference <= getTolerance(ownCount) {
 		return "", 0
 	}
 	return address, 1 + difference/redirectDivisor

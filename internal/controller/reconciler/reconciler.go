@@ -106,8 +106,7 @@ type Config struct {
 	Authority  *pki.Authority
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
-	// GetDescriptorLimit replaces the process's limit of open files, unless it is nil.
-	GetDescriptorLimit func() int
+	Process    acceptor.Process
 }
 
 // A Reconciler serves switch streams.
@@ -127,6 +126,8 @@ type Reconciler struct {
 	shards            [shardCount]*shard
 	// hasCompleteReports is set once Source.HasCompleteReports has returned true.
 	hasCompleteReports atomic.Bool
+
+	balancedTimes map[string]time.Time // The last result of updateBalancedTimes.
 
 	mutex    sync.Mutex          // Guards standbys.
 	standbys map[uint64]*session // By host id: the connection that awaits a Hello.

@@ -47,7 +47,7 @@ func TestRedirectKeepsTheStream(t *testing.T) {
 func testRedirectKeepsTheStream(t *testing.T) {
 	f := newFixture(t)
 	current := f.startSwitch(1)
-	f.reconciler.redirectSwitches(1, 1, "other")
+	f.reconciler.redirectSwitches(1, 0, "other")
 	current.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {
 		if message.Delta != nil {
 			current.Acknowledge() // An empty delta.

@@ -40,6 +40,7 @@ type cluster struct {
 	divergedIndexes    chan int
 	snapshotEntryCount int
 	expectedVoterCount int
+	getDescriptorLimit func() int
 	// beforeRun, if set, receives each replica that startReplica opens.
 	beforeRun func(*testReplica, replica.Config)
 	// wrapPeerListener, if set, replaces the listener on the peer address of each replica that startReplica opens.
@@ -134,7 +135,7 @@ func (c *cluster) startReplica(index int) {
 		Credentials: protocoltest.IssueCredentials(c.t, c.authority, pki.Identity{Role: pki.RoleReplica, Name: member.Name}),
 		Authority:   c.authority,
 		Network:     testutil.GetNetwork(c.t), PeerListener: peerListener, SwitchListener: testutil.Listen(c.t, member.SwitchAddress),
-		Registerer: registry, Logger: testutil.NewLogger(c.t),
+		GetDescriptorLimit: c.getDescriptorLimit, Registerer: registry, Logger: testutil.NewLogger(c.t),
 	}
 	source, err := replica.Open(config)
 	require.NoError(c.t, err)

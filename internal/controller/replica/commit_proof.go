@@ -94,7 +94,10 @@ func newCommitProofCodec(authority *pki.Authority) *commitProofCodec {
 	}
 }
 
-func (c *commitProofCodec) encodeClaim(claim commitProofClaim) []byte {
+func (c *commitProofCodec) encodeClaim(claim commitProofClaim, hasLevel4 bool) []byte {
+	if hasLevel4 {
+		return c.signClaim(claim, c.clusterMAC)
+	}
 	return c.signClaim(claim, c.authorityMAC)
 }
 

@@ -9,14 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 func FuzzDecodeCommitProof(f *testing.F) {
 	codec := &commitProofCodec{clusterMAC: hmac.New(sha256.New, []byte("cluster")), authorityMAC: hmac.New(sha256.New, []byte("secret"))}
 	position := consensus.Position{Epoch: 1, Term: 2, Index: 3}
 	claims := map[string]commitProofClaim{}
-	for _, claim := range []commitProofClaim{{Position: position}, {position, 4, 5}} {
-		issued := codec.encodeClaim(claim)
+	for index, claim := range []commitProofClaim{{Position: position}, {position, 4, 5}, {position, 4, 5}} {
+		issued := codec.encodeClaim(claim, index == 2)
 		claims[string(issued)] = claim
 		f.Add(issued)
 		for index := range issued {
@@ -34,4 +35,30 @@ func FuzzDecodeCommitProof(f *testing.F) {
 			require.Equal(t, expected, actual)
 		}
 	})
+}
+
+func TestOnlyAProofOfThisClusterCountsWithoutACertificate(t *testing.T) {
+	generated, err := pki.NewAuthority()
+	require.NoError(t, err)
+	newImportedCodec := func() *commitProofCodec {
+		imported, err := generated.AssignClusterID()
+		require.NoError(t, err)
+		return newCommitProofCodec(imported)
+	}
+	own, other, claim := newImportedCodec(), newImportedCodec(), commitProofClaim{Position: consensus.Position{Term: 2, Index: 3}}
+	observedCount := 0
+	observe := func(consensus.Position) bool {
+		observedCount++
+		return true
+	}
+	require.True(t, own.observeUnauthenticated(other.encodeClaim(claim, true), observe), "a foreign proof needs no Hello")
+	require.False(t, own.observeUnauthenticated(other.encodeClaim(claim, false), observe), "a proof of level 3 needs a Hello")
+	require.Zero(t, observedCount)
+	for range 2 {
+		require.True(t, own.observeUnauthenticated(own.encodeClaim(claim, true), observe))
+	}
+	require.Equal(t, 1, observedCount)
+
+	codec := newCommitProofCodec(generated)
+	require.Equal(t, codec.encodeClaim(claim, false), codec.encodeClaim(claim, true))
 }

@@ -24,7 +24,7 @@ func (r *Replica) CollectReports() intent.Observation      { return r.machines.c
 func (r *Replica) GetTargetSource() reconciler.Source      { return targetSource{r} }
 
 func (r *Replica) EncodeCommitProof(claim CommitProofClaim) []byte {
-	return r.commitProofs.encodeClaim(claim)
+	return r.commitProofs.encodeClaim(claim, true)
 }
 
 func (r *Replica) DecodeCommitProof(commitProof []byte) (claim CommitProofClaim, isAuthentic bool) {

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"norvale.example/fabric/internal/controller/acceptor"
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/consensus"
@@ -43,6 +44,8 @@ type Config struct {
 	CertificateLifetime time.Duration
 	// Network dials the peers. The default is tcp.System.
 	Network tcp.Network
+	// GetDescriptorLimit replaces the process's limit of open files, unless it is nil.
+	GetDescriptorLimit func() int
 	// The listeners accept plain TCP connections. Run closes them.
 	PeerListener, SwitchListener net.Listener
 	Registerer                   prometheus.Registerer
@@ -107,6 +110,10 @@ func Open(config Config) (*Replica, error) {
 		Source: targetSource{r}, Tracker: r.tracker, Authority: config.Authority,
 		TLS:        config.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert),
 		Registerer: config.Registerer, Logger: config.Logger,
+		Process: acceptor.Process{
+			GetDescriptorLimit: config.GetDescriptorLimit, IsStarting: r.isStarting,
+			GetStartupDone: func() <-chan struct{} { return r.node.StartupDone() },
+		},
 	})
 	r.publisher = publisher{r}
 	r.transport.HandleTransfer(transport.KindDiagnostics, r.handleForwardedQuery)
@@ -151,8 +158,7 @@ func (r *Replica) Run(ctx context.Context) error {
 		}
 	})
 	services.Go(func() { r.tracker.Run(serviceCtx) })
-	switchListener := &startupListener{Listener: r.config.SwitchListener, startupDone: r.node.StartupDone()}
-	services.Go(func() { r.reconciler.Serve(serviceCtx, switchListener) })
+	services.Go(func() { r.reconciler.Serve(serviceCtx, r.config.SwitchListener) })
 	services.Go(func() { r.runMaintenance(serviceCtx) })
 	services.Go(func() { r.raiseReplayOnlyState(serviceCtx) })
 	services.Go(func() { r.agreement.Run(serviceCtx) })

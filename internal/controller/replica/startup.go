@@ -1,17 +1,9 @@
 package replica
 
 import (
-	"net"
 	"time"
 
 	"norvale.example/fabric/internal/wire/protocol"
-)
-
-// During its recovery a replica accepts startupBurstCount switches at once, and then one per startupAcceptInterval. Every
-// connected switch is at most a few seconds behind, so this sample still exposes a rollback of all replicas.
-const (
-	startupBurstCount     = 32
-	startupAcceptInterval = 5 * time.Millisecond
 )
 
 const (
@@ -19,23 +11,17 @@ const (
 	completeReportTimeout = 10 * time.Second
 )
 
-// A startupListener limits the rate of new connections until startupDone is closed. Accept is not safe for concurrent use.
-type startupListener struct {
-	net.Listener
-	startupDone   <-chan struct{}
-	acceptedCount int
-}
-
-func (l *startupListener) Accept() (net.Conn, error) {
-	if l.acceptedCount < startupBurstCount {
-		l.acceptedCount++
-	} else {
-		select {
-		case <-l.startupDone:
-		case <-time.After(startupAcceptInterval):
-		}
+// isStarting reports whether the replica has never been current, and either has a leader or still expects one soon.
+func (r *Replica) isStarting() bool {
+	if !r.node.GetConfirmedTime().IsZero() {
+		return false
 	}
-	return l.Listener.Accept()
+	select {
+	case <-r.node.StartupDone():
+		return r.node.GetStatus().Leader != ""
+	default:
+		return true
+	}
 }
 
 // hasQuorum reports whether a quorum has confirmed the state recently, or has done so and is still heard. A confirmation is

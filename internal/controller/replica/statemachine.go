@@ -89,7 +89,7 @@ func (m stateMachine) checkRegistrations(hostIDs []uint64) {
 func (m stateMachine) announceVersion(position consensus.Position) {
 	history := m.state.HashChain()
 	m.tracker.SetHistory(history)
-	m.commitProof = m.commitProofs.encodeClaim(commitProofClaim{position, history.Version(), history.GetLastHash()})
+	m.commitProof = m.commitProofs.encodeClaim(commitProofClaim{position, history.Version(), history.GetLastHash()}, m.state.HasLevel(intent.Level4))
 	close(m.versionChanged)
 	m.versionChanged = make(chan struct{})
 }

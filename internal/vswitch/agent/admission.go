@@ -11,11 +11,13 @@ import (
 
 // admissionState is the part of a stream that precedes its Hello.
 type admissionState struct {
-	// claimsStream is set from a request with has_stream until the Hello.
+	// claimsStream is set from a request with has_stream until its admission.
 	claimsStream bool
-	// isDeferred is set from the replica's deferral until the Hello. On the standby it is set from the request until it is
+	// isDeferred is set from the replica's deferral until its next status. On the standby it is set from the request until that is
 	// admitted or no longer needed.
 	isDeferred bool
+	// isWaiting is set from a status until the admission. hasWaited stays set, and shows that the replica is busy but answers.
+	isWaiting, hasWaited bool
 	// acceptsRequest and admissionEndTime apply to the standby, which may send a Hello without a request until that time.
 	acceptsRequest   bool
 	admissionEndTime time.Time
@@ -29,6 +31,9 @@ func (s *replicaSet) getClaimEndTime(target *replica) (endTime time.Time) {
 	for _, known := range s.replicas {
 		if other := known.stream; other != nil && known != target && other.isConnected && !other.claimsStream {
 			endTime = getLaterTime(endTime, other.progressTime.Add(outageThreshold))
+			if other.isDeferred { // A replica that is starting sends no further status.
+				endTime = getLaterTime(endTime, other.deadline)
+			}
 		}
 	}
 	return endTime
@@ -36,7 +41,7 @@ func (s *replicaSet) getClaimEndTime(target *replica) (endTime time.Time) {
 
 // getDeadline returns when an attempt is given up. A deferred one is renewed as soon as its claim is false.
 func (s *replicaSet) getDeadline(attempt *stream) time.Time {
-	if claimEndTime := s.getClaimEndTime(attempt.replica); attempt.isDeferred && claimEndTime.Before(attempt.deadline) {
+	if claimEndTime := s.getClaimEndTime(attempt.replica); attempt.isDeferred && attempt.claimsStream && claimEndTime.Before(attempt.deadline) {
 		return claimEndTime
 	}
 	return attempt.deadline
@@ -57,8 +62,9 @@ func (a *Agent) completeHandshake(s *stream, isStandby bool) error {
 	a.mutex.Lock()
 	request := a.buildRequest(s, isStandby)
 	a.mutex.Unlock()
-	return s.connection.CompleteHandshake(request, func(status *protocol.AdmissionStatus) {
+	return s.connection.CompleteHandshake(request, func(status *protocol.AdmissionStatus) error {
 		a.updateReplicas(s, func(*stream) { a.replicas.recordStatus(s, status) })
+		return s.ctx.Err()
 	})
 }
 
@@ -67,30 +73,41 @@ func (a *Agent) completeHandshake(s *stream, isStandby bool) error {
 func (s *replicaSet) recordStatus(current *stream, status *protocol.AdmissionStatus) {
 	now := time.Now()
 	current.recordAnswer(now)
+	current.isDeferred, current.isWaiting, current.hasWaited = status.IsDeferred, !status.IsAdmitted, true
 	switch {
+	case status.IsAdmitted:
+		current.claimsStream = false
+		s.closeWaitingAttempts(current)
+		s.recordProgress(current)
 	case status.IsDeferred:
-		current.isDeferred, current.deadline = true, now.Add(protocol.DeferralTimeout)
+		current.deadline = now.Add(protocol.DeferralTimeout)
 		s.identifyReplica(current, string(status.ReplicaId))
 		s.scheduleAttempt(0)
 	case status.IsFresh():
-		s.scheduleAttempt(protocol.QueueStatusInterval + hedgeDelay)
+		if !current.claimsStream {
+			s.closeWaitingAttempts(current)
+		}
+		s.scheduleAttempt(protocol.QueueStatusInterval + rejoinHedgeDelay)
 	default:
 		s.scheduleAttempt(0)
 	}
 }
 
-// recordHello follows the handshake of current. It closes the deferred attempts, whose replicas may become current at the same
-// instant as that of current.
-func (s *replicaSet) recordHello(current *stream, replicaID string) {
-	current.admissionState = admissionState{answered: make(chan struct{}), helloTime: time.Now()}
-	if s.identifyReplica(current, replicaID); current.ctx.Err() != nil {
-		return
-	}
-	s.recordProgress(current)
+// closeWaitingAttempts leaves only current, because other replicas may admit the switch at the same instant.
+func (s *replicaSet) closeWaitingAttempts(current *stream) {
 	for _, known := range s.replicas {
-		if known.stream != nil && known.stream.isDeferred {
-			s.closeStream(known.stream, errReplaced)
+		if other := known.stream; other != nil && other != current && other.isWaiting {
+			s.closeStream(other, errReplaced)
 		}
+	}
+}
+
+// recordHello follows the handshake of current.
+func (s *replicaSet) recordHello(current *stream, replicaID string) {
+	current.admissionState = admissionState{hasWaited: current.hasWaited, answered: make(chan struct{}), helloTime: time.Now()}
+	if s.identifyReplica(current, replicaID); current.ctx.Err() == nil {
+		s.closeWaitingAttempts(current)
+		s.recordProgress(current)
 	}
 }
 

@@ -115,9 +115,41 @@ func TestQueuedSwitchDialsNoOtherReplicaUntilItsOwnIsSilent(t *testing.T) {
 		for address := range h.requests {
 			h.modes[address] = modePaused
 		}
-		h.advanceClock(protocol.QueueStatusInterval + hedgeDelay + 5*replicaTick)
+		h.advanceClock(protocol.QueueStatusInterval + rejoinHedgeDelay + 5*replicaTick)
 		require.True(t, h.agent.GetStatus().IsSynchronized)
 	})
+}
+
+func TestSwitchCompletesOneHandshakeWithReplicasThatStartTogether(t *testing.T) {
+	runWithReplicas(t, true, func(t *testing.T, h *harness) {
+		h.setAllModes(modeStarting)
+		h.startAgent(t)
+		h.advanceClock(protocol.DeferralTimeout - time.Second)
+		require.Equal(t, 3, h.dialCount)
+		h.advanceClock(protocol.DeferralTimeout)
+		require.Equal(t, 3, h.pendingHandshakeCount)
+		h.setAllModes(modeHealthy)
+		h.advanceClock(5 * replicaTick)
+		require.True(t, h.agent.GetStatus().IsSynchronized)
+		require.Equal(t, 1, h.handshakeCount)
+	})
+}
+
+func TestRedirectCostsOneHandshakeAndIsNotRepeatedSoon(t *testing.T) {
+	for index := range 2 {
+		runWithReplicas(t, true, func(t *testing.T, h *harness) {
+			h.startAgent(t)
+			h.requireStandbyAfter(t, 2*minStandbyDelay)
+			first, expected := h.streams[0].address, h.listOthers()[index]
+			for _, address := range []string{expected, first} {
+				h.injectMessage(&protocol.ReplicaMessage{PreferredAddress: address})
+				h.requireStandbyAfter(t, time.Second)
+				require.Equal(t, expected, h.streams[0].address)
+			}
+			require.Equal(t, 3, h.handshakeCount)
+			require.Empty(t, h.hellos[1].PreviousAddress)
+		})
+	}
 }
 
 func TestDeltasOfALaggingReplicaDoNotOutdateTheHelloToACurrentOne(t *testing.T) {

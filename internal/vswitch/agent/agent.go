@@ -74,7 +74,7 @@ type Timer interface {
 type Connection interface {
 	net.Conn
 	// CompleteHandshake is that of protocol.Client. It precedes all reads and writes.
-	CompleteHandshake(request *protocol.AdmissionRequest, handleStatus func(*protocol.AdmissionStatus)) error
+	CompleteHandshake(request *protocol.AdmissionRequest, handleStatus func(*protocol.AdmissionStatus) error) error
 	// GetReplicaID returns a nonempty value that is equal for all addresses of one replica. It follows the handshake.
 	GetReplicaID() string
 	// GetProgressTimes returns when bytes last arrived and were last acknowledged, below TLS. Calls must not overlap.

@@ -160,7 +160,7 @@ func (s *replicaSet) identifyReplica(current *stream, replicaID string) {
 	now := time.Now()
 	for _, known := range s.replicas {
 		other := known.stream
-		if other == nil || other == current || other.replicaID != replicaID || other.isDeferred && !current.isDeferred {
+		if other == nil || other == current || other.replicaID != replicaID || other.isWaiting && !current.isWaiting {
 			continue
 		}
 		isRedialed := current.replica.isRedial && current.progressTime.Sub(other.progressTime) >= redialTimeout

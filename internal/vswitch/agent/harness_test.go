@@ -34,6 +34,7 @@ const (
 	modeStale                   // Has no quorum, and sends only heartbeats.
 	modeRefusing                // Answers a Hello with a Disconnect.
 	modeFull                    // Refuses each admission request.
+	modeStarting                // Defers every admission request.
 	modeBusy                    // Is current, and queues each handshake.
 )
 
@@ -113,13 +114,14 @@ type fakeConnection struct {
 	receiveTime atomic.Int64
 }
 
-func (c *fakeConnection) CompleteHandshake(request *protocol.AdmissionRequest, handleStatus func(*protocol.AdmissionStatus)) error {
+func (c *fakeConnection) CompleteHandshake(request *protocol.AdmissionRequest, handleStatus func(*protocol.AdmissionStatus) error) error {
 	h, recordRequest := c.harness, sync.OnceFunc(func() { c.harness.requests[c.replicaID] = append(c.harness.requests[c.replicaID], request) })
 	if !request.IsStandby {
 		h.runLocked(func() { h.pendingHandshakeCount++ })
 		defer h.runLocked(func() { h.pendingHandshakeCount-- })
 	}
-	for statusTime := time.Now(); c.ctx.Err() == nil; waitForTick(c.ctx) {
+	startTime := time.Now()
+	for statusTime := startTime; c.ctx.Err() == nil; waitForTick(c.ctx) {
 		var mode replicaMode
 		h.runLocked(func() {
 			if mode = h.modes[c.replicaID]; !h.hasAdmission {
@@ -133,16 +135,19 @@ func (c *fakeConnection) CompleteHandshake(request *protocol.AdmissionRequest, h
 			return syscall.ECONNRESET
 		case mode == modeFull:
 			return &protocol.RefusalError{Reason: "descriptors", RetryDelay: refusalRetryDelay}
-		case mode != modePaused && mode != modeBusy && (mode != modeStale || !request.HasStream):
+		case mode != modePaused && mode != modeBusy && mode != modeStarting && (mode != modeStale || !request.HasStream):
+			if statusTime.After(startTime) && handleStatus(&protocol.AdmissionStatus{IsAdmitted: true}) != nil {
+				return c.ctx.Err()
+			}
 			h.runLocked(func() { h.handshakeCount++ })
 			return nil
 		case time.Now().Before(statusTime) || mode == modePaused:
 		case mode == modeBusy:
 			statusTime = time.Now().Add(protocol.QueueStatusInterval)
-			handleStatus(new(protocol.AdmissionStatus))
+			_ = handleStatus(new(protocol.AdmissionStatus))
 		default:
 			statusTime = time.Now().Add(time.Hour)
-			handleStatus(&protocol.AdmissionStatus{StalenessMilliseconds: 60_000, IsDeferred: true, ReplicaId: []byte(c.replicaID)})
+			_ = handleStatus(&protocol.AdmissionStatus{StalenessMilliseconds: 60_000, IsDeferred: true, ReplicaId: []byte(c.replicaID)})
 		}
 	}
 	return c.ctx.Err()

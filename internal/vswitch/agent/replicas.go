@@ -25,6 +25,8 @@ const (
 	// rejoinHedgeDelay replaces hedgeDelay after an outage, when many switches may
 	// return at once and the bound is 5 s instead of 2 s.
 	rejoinHedgeDelay = 1500 * time.Millisecond
+	// busyHedgeDelay replaces hedgeDelay after a replica has admitted a switch that it had kept waiting.
+	busyHedgeDelay = 2500 * time.Millisecond
 	// transferHedgeDelay replaces hedgeDelay during a transfer, because a hedge that wins discards it.
 	transferHedgeDelay = time.Second
 	// silenceTimeout closes a stream whose replica is reachable but silent. It is
@@ -77,7 +79,7 @@ type replicaSet struct {
 	startTime  time.Time
 	// confirmedTime is the latest confirmation by a quorum that any replica has reported.
 	confirmedTime time.Time
-	// synchronizedAddress is that of the replica that sent the latest resync.
+	// synchronizedAddress is that of the replica that sent the latest resync, unless that has redirected the switch.
 	synchronizedAddress string
 	// hedgeTime is the earliest time to open another stream. hedgeTime <= freshUntil.
 	hedgeTime time.Time
@@ -86,6 +88,7 @@ type replicaSet struct {
 	isStatic           bool
 	memberCount        int // 0 until a replica has listed the members.
 	standbyState
+	redirectState
 }
 
 func newReplica(address string) *replica {
@@ -216,6 +219,9 @@ func (s *replicaSet) recordProgress(current *stream) {
 	delay := hedgeDelay
 	if !s.freshUntil.IsZero() && time.Since(s.freshUntil) > outageThreshold {
 		delay = rejoinHedgeDelay
+	}
+	if current.hasWaited {
+		delay = busyHedgeDelay
 	}
 	s.scheduleAttempt(delay)
 }

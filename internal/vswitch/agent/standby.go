@@ -19,8 +19,6 @@ const (
 	heartbeatRequestTimeout = 100 * time.Millisecond
 )
 
-var errRebalanced = errors.New("rebalanced to another replica")
-
 // standbyState is the part of a replicaSet that keeps an idle connection to a second replica.
 type standbyState struct {
 	// standby has sent no Hello, and is not its replica's stream. It may be nil.
@@ -29,8 +27,6 @@ type standbyState struct {
 	standbyBackoff backoff.ExponentialBackOff
 	// hasRetried is set if the latest failed attempt was followed by another at once.
 	hasRetried bool
-	// redirectTarget, if set, gets the next standby.
-	redirectTarget *replica
 }
 
 func newStandbyState() standbyState {
@@ -68,19 +64,15 @@ func (s *standbyState) recordStandbyFailure() {
 }
 
 // recordResync schedules a standby. Few switches are redirected at a time, so they need no delay.
-func (s *standbyState) recordResync(current *stream) {
+func (s *replicaSet) recordResync(current *stream) {
 	s.standbyBackoff.Reset()
+	s.moveTime = time.Time{}
 	if current.isRedirectTarget {
+		s.moveTime = time.Now()
 		s.standbyTimer.Reset(0)
 	} else {
 		s.scheduleStandby()
 	}
-}
-
-// startRedirect moves the standby to address. The stream follows if that replica is current.
-func (s *replicaSet) startRedirect(address string) {
-	s.redirectTarget = s.addReplica(address)
-	s.standbyTimer.Reset(0)
 }
 
 // takeStandby returns the standby if it is ready and connected to target. Otherwise it returns nil.
@@ -98,7 +90,7 @@ func (s *standbyState) takeStandby(target *replica) (taken *stream) {
 // selectStandbyReplica returns the member without a stream that has had no connection for longest, or nil.
 func (s *replicaSet) selectStandbyReplica() (selected *replica) {
 	for _, candidate := range s.replicas {
-		isEligible := candidate.isMember && !candidate.isSpare && candidate.stream == nil
+		isEligible := candidate.isMember && !candidate.isSpare && candidate.stream == nil && (s.redirect == nil || s.redirect.replica != candidate)
 		if isEligible && (selected == nil || candidate.lastContactTime.Before(selected.lastContactTime)) {
 			selected = candidate
 		}
@@ -106,21 +98,22 @@ func (s *replicaSet) selectStandbyReplica() (selected *replica) {
 	return selected
 }
 
-// openStandby replaces a standby that is missing, has not become ready or is redirected.
+// openStandby starts a requested redirect, or else replaces a standby that is missing or has not become ready.
 func (a *Agent) openStandby(ctx context.Context) {
 	a.mutex.Lock()
 	defer a.unlock()
 	replicas := &a.replicas
-	target := replicas.redirectTarget
-	replicas.redirectTarget = nil
-	isRedirect := target != nil && target.stream == nil
-	if !isRedirect && replicas.standby != nil && replicas.standby.isStandbyReady {
+	if target := replicas.redirectTarget; target != nil {
+		replicas.redirectTarget = nil
+		replicas.scheduleStandby()
+		a.openRedirect(ctx, target)
+		return
+	}
+	if replicas.standby != nil && replicas.standby.isStandbyReady {
 		return
 	}
 	replicas.closeStandby()
-	if !isRedirect {
-		target = replicas.selectStandbyReplica()
-	}
+	target := replicas.selectStandbyReplica()
 	if replicas.getSynchronizedStream() == nil {
 		replicas.standbyTimer.Stop() // Until the next resync.
 		return
@@ -129,7 +122,6 @@ func (a *Agent) openStandby(ctx context.Context) {
 		return
 	}
 	opened := newStream(ctx, target)
-	opened.isRedirectTarget = isRedirect
 	replicas.standby = opened
 	target.lastContactTime = time.Now()
 	a.goroutines.Go(func() { a.runStream(opened, a.beginStandby) })
@@ -147,21 +139,22 @@ func (a *Agent) handleStandbyStatus(s *stream, message *protocol.ReplicaMessage)
 	if message.StandbyStatus == nil {
 		return errors.New("expected only standby statuses before the Hello")
 	}
+	if s == replicas.redirect {
+		a.handleRedirectStatus(message)
+		return nil
+	}
 	if s != replicas.standby { // The status has crossed the Hello.
 		return nil
 	}
-	isConfirmation := !s.isStandbyReady
 	s.isStandbyReady = true
-	replicas.hasRetried, replicas.redirectTarget = false, nil
-	replicas.standbyTimer.Stop()
+	replicas.hasRetried = false
+	if replicas.redirectTarget == nil {
+		replicas.standbyTimer.Stop()
+	}
 	replicas.standbyBackoff.Reset()
 	replicas.recordStandbyAnswer(message.StandbyStatus)
-	switch current := replicas.getSynchronizedStream(); {
-	case current == nil:
-	case message.StandbyStatus.IsStreamStalled:
+	if current := replicas.getSynchronizedStream(); current != nil && message.StandbyStatus.IsStreamStalled {
 		a.requestHeartbeat(current)
-	case isConfirmation && s.isRedirectTarget && message.GetRemainingFreshness() > 0 && !current.pollTransfer():
-		replicas.recordFailure(current, errRebalanced)
 	}
 	return nil
 }

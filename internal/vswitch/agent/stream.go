@@ -40,7 +40,7 @@ type stream struct {
 	isHeld           bool
 	isStale          bool
 	isSynchronized   bool
-	isRedirectTarget bool // The stream was opened as the standby to a preferred address.
+	isRedirectTarget bool // The stream was opened by a redirect.
 	isStandbyReady   bool // The replica has confirmed the stream as a standby.
 }
 
@@ -66,6 +66,9 @@ func (a *Agent) runStream(s *stream, sendFirstMessage func(*stream) error) {
 		if s.isDeferred { // Its replica may have restarted, and then needs the commit proof again.
 			a.replicas.scheduleAttempt(0)
 		}
+	}
+	if s == a.replicas.redirect {
+		a.replicas.closeRedirect()
 	}
 	if s == s.replica.slowAttempt {
 		s.replica.cancelSlowAttempt(errSilent)
@@ -151,11 +154,11 @@ func (a *Agent) sendHello(s *stream) error {
 	return s.sendMessage(&protocol.SwitchMessage{Hello: hello})
 }
 
-// updateReplicas calls record under the mutex, unless s is the standby or has been closed.
+// updateReplicas calls record under the mutex, unless s is idle or has been closed.
 func (a *Agent) updateReplicas(s *stream, record func(*stream)) {
 	a.mutex.Lock()
 	defer a.unlock()
-	if s.ctx.Err() == nil && s != a.replicas.standby {
+	if s.ctx.Err() == nil && !a.replicas.isIdleConnection(s) {
 		record(s)
 	}
 }

@@ -90,8 +90,9 @@ func NewClient(transport net.Conn, config *tls.Config) *Client {
 	return &Client{Conn: tls.Client(filter, config), config: config, transport: filter}
 }
 
-// CompleteHandshake sends request, and passes each status but a refusal to handleStatus. The error of a refusal wraps a *RefusalError.
-func (c *Client) CompleteHandshake(request *AdmissionRequest, handleStatus func(*AdmissionStatus)) error {
+// CompleteHandshake sends request, and passes each status but a refusal to handleStatus, whose error ends the handshake.
+// The error of a refusal wraps a *RefusalError.
+func (c *Client) CompleteHandshake(request *AdmissionRequest, handleStatus func(*AdmissionStatus) error) error {
 	encoded, err := request.MarshalVT()
 	if err != nil {
 		return err
@@ -108,7 +109,7 @@ func (c *Client) GetReplicaID() string { return GetReplicaID(c.ConnectionState()
 type statusFilter struct {
 	net.Conn
 	reader       *bufio.Reader
-	handleStatus func(*AdmissionStatus) // Nil after the first record.
+	handleStatus func(*AdmissionStatus) error // Nil after the first record.
 }
 
 func (f *statusFilter) Read(buffer []byte) (int, error) {
@@ -141,7 +142,9 @@ func (f *statusFilter) readStatus(frameSize int) error {
 	if status.Refusal != "" {
 		return &RefusalError{status.Refusal, min(toDuration(status.RetryMilliseconds), MaxRetryDelay)}
 	}
-	f.handleStatus(status)
+	if err := f.handleStatus(status); err != nil {
+		return err
+	}
 	_, err = f.reader.Discard(frameSize)
 	return err
 }

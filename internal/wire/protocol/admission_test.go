@@ -29,7 +29,7 @@ func TestLargestRequestReachesTheServerBeforeItsKeyExchange(t *testing.T) {
 	expected := NewAdmissionRequest(flowtable.BuildTable(math.MaxUint64, math.MaxUint64), make([]byte, maxCommitProofSize), math.MaxUint16)
 	expected.DigestLow, expected.IsStandby, expected.HasStream, expected.StalenessMilliseconds = 1, true, true, math.MaxUint32
 	transport := &scriptedConnection{input: new(bytes.Buffer)}
-	require.ErrorIs(t, NewClient(transport, &tls.Config{ServerName: "replica"}).CompleteHandshake(expected, func(*AdmissionStatus) {}), io.EOF)
+	require.ErrorIs(t, NewClient(transport, &tls.Config{ServerName: "replica"}).CompleteHandshake(expected, func(*AdmissionStatus) error { return nil }), io.EOF)
 
 	var actual *AdmissionRequest
 	server := tls.Server(&scriptedConnection{input: &transport.output}, &tls.Config{
@@ -61,7 +61,10 @@ func FuzzStatusFilter(f *testing.F) {
 	f.Add([]byte{0, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		filter := NewClient(&scriptedConnection{input: bytes.NewReader(input)}, nil).transport
-		filter.handleStatus = func(status *AdmissionStatus) { require.Empty(t, status.Refusal) }
+		filter.handleStatus = func(status *AdmissionStatus) error {
+			require.Empty(t, status.Refusal)
+			return nil
+		}
 		records, err := io.ReadAll(filter)
 		if refusal, isRefused := errors.AsType[*RefusalError](err); isRefused {
 			require.LessOrEqual(t, refusal.RetryDelay, MaxRetryDelay)

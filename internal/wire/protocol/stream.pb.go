@@ -567,20 +567,22 @@ func (x *AdmissionRequest) GetStalenessMilliseconds() uint32 {
 	return 0
 }
 
-// AdmissionStatus is sent, unencrypted, while the ClientHello of an AdmissionRequest gets no answer. With neither refusal nor
-// is_deferred, the handshake waits for a processor.
+// AdmissionStatus is sent, unencrypted, while the ClientHello of an AdmissionRequest gets no answer. With no field but the
+// staleness, the handshake waits for a processor.
 type AdmissionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in a ReplicaMessage.
 	StalenessMilliseconds uint32 `protobuf:"varint,1,opt,name=staleness_milliseconds,json=stalenessMilliseconds,proto3" json:"staleness_milliseconds,omitempty"`
-	// Set if the handshake waits until the replica is current. No further status follows until then.
+	// Set if the handshake waits until the replica has started or is current. No further status follows until then.
 	IsDeferred bool `protobuf:"varint,2,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	// If set, the replica closes the connection for this reason.
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// With refusal: when to dial this replica again.
 	RetryMilliseconds uint32 `protobuf:"varint,4,opt,name=retry_milliseconds,json=retryMilliseconds,proto3" json:"retry_milliseconds,omitempty"`
 	// With is_deferred: the result of GetReplicaID, by which a switch behind a proxy notices a second connection to one replica.
-	ReplicaId     []byte `protobuf:"bytes,5,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	ReplicaId []byte `protobuf:"bytes,5,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// Set if the handshake follows. It is sent only after another status.
+	IsAdmitted    bool `protobuf:"varint,6,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +652,13 @@ func (x *AdmissionStatus) GetReplicaId() []byte {
 	return nil
 }
 
+func (x *AdmissionStatus) GetIsAdmitted() bool {
+	if x != nil {
+		return x.IsAdmitted
+	}
+	return false
+}
+
 // Hello is the first message of a stream. It describes the table in the switch's memory.
 type Hello struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -681,7 +690,7 @@ type Hello struct {
 	IsCopy bool `protobuf:"varint,15,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	// Set if the switch answers range_requests. One of 0.3.0 does not.
 	AcceptsRangeRequests bool `protobuf:"varint,16,opt,name=accepts_range_requests,json=acceptsRangeRequests,proto3" json:"accepts_range_requests,omitempty"`
-	// The address of the replica that last synchronized this process, if any.
+	// The address of the replica that last synchronized this process. Empty if none has, or if that one redirected the switch.
 	PreviousAddress string `protobuf:"bytes,17,opt,name=previous_address,json=previousAddress,proto3" json:"previous_address,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2163,7 +2172,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"is_standby\x18\x06 \x01(\bR\tisStandby\x12\x1d\n" +
 	"\n" +
 	"has_stream\x18\a \x01(\bR\thasStream\x125\n" +
-	"\x16staleness_milliseconds\x18\b \x01(\rR\x15stalenessMilliseconds\"\xd1\x01\n" +
+	"\x16staleness_milliseconds\x18\b \x01(\rR\x15stalenessMilliseconds\"\xf2\x01\n" +
 	"\x0fAdmissionStatus\x125\n" +
 	"\x16staleness_milliseconds\x18\x01 \x01(\rR\x15stalenessMilliseconds\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +
@@ -2171,7 +2180,9 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12-\n" +
 	"\x12retry_milliseconds\x18\x04 \x01(\rR\x11retryMilliseconds\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x05 \x01(\fR\treplicaId\"\xf3\x05\n" +
+	"replica_id\x18\x05 \x01(\fR\treplicaId\x12\x1f\n" +
+	"\vis_admitted\x18\x06 \x01(\bR\n" +
+	"isAdmitted\"\xf3\x05\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14entry_format_version\x18\x02 \x01(\rR\x12entryFormatVersion\x12#\n" +

@@ -531,6 +531,16 @@ func (m *AdmissionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAdmitted {
+		i--
+		if m.IsAdmitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.ReplicaId) > 0 {
 		i -= len(m.ReplicaId)
 		copy(dAtA[i:], m.ReplicaId)
@@ -2039,6 +2049,9 @@ func (m *AdmissionStatus) SizeVT() (n int) {
 	l = len(m.ReplicaId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsAdmitted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4037,6 +4050,26 @@ func (m *AdmissionStatus) UnmarshalVT(dAtA []byte) error {
 				m.ReplicaId = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAdmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAdmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,106 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+const (
+	// redirectTimeout is how long the target of a redirect has to prove that it is current. The stream continues meanwhile.
+	redirectTimeout = 3 * time.Second
+	// minMoveInterval leaves a second redirect to another switch, unless this one has lost its stream since the first.
+	minMoveInterval = time.Minute
+)
+
+var errRebalanced = errors.New("rebalanced to another replica")
+
+// redirectState is the part of a replicaSet that moves the stream to a replica that the current one has named.
+type redirectState struct {
+	// redirectTarget is set until Agent.Run has opened redirect.
+	redirectTarget *replica
+	// redirect is like a standby, but exists only until its replica proves to be current. It may be nil.
+	redirect *stream
+	// moveTime is when a redirect opened the synchronized stream, or zero.
+	moveTime time.Time
+}
+
+// isIdleConnection reports whether current is the standby or the redirect, which are not the streams of their replicas.
+func (s *replicaSet) isIdleConnection(current *stream) bool {
+	return current == s.standby || current == s.redirect
+}
+
+func (s *replicaSet) startRedirect(address string) {
+	s.redirectTarget = s.addReplica(address)
+	s.standbyTimer.Reset(0)
+}
+
+func (s *replicaSet) closeRedirect() {
+	if s.redirect != nil {
+		s.redirect.cancel(nil)
+		s.redirect = nil
+	}
+}
+
+// openRedirect uses the standby if that leads to target, and otherwise leaves it open. So a move costs one handshake.
+// The caller holds the mutex.
+func (a *Agent) openRedirect(ctx context.Context, target *replica) {
+	replicas := &a.replicas
+	if target.stream != nil || replicas.redirect != nil || time.Since(replicas.moveTime) < minMoveInterval {
+		return
+	}
+	opened := replicas.takeStandby(target)
+	if opened != nil && opened.acceptsRequest {
+		request := &protocol.SwitchMessage{AdmissionRequest: a.buildRequest(opened, false)}
+		a.goroutines.Go(func() { _ = opened.sendMessage(request) }) // A write error reaches the stream's reader too.
+	} else {
+		if opened != nil {
+			opened.cancel(nil)
+		}
+		opened = newStream(ctx, target)
+		a.goroutines.Go(func() { a.runStream(opened, a.beginRedirect) })
+	}
+	opened.isRedirectTarget, replicas.redirect = true, opened
+	a.goroutines.Go(func() {
+		select {
+		case <-opened.ctx.Done():
+		case <-time.After(redirectTimeout):
+		}
+		a.mutex.Lock()
+		defer a.unlock()
+		if replicas.redirect == opened {
+			replicas.closeRedirect()
+		}
+	})
+}
+
+// beginRedirect requests the admission of a stream, which does not depend on the replica's budget for standbys.
+func (a *Agent) beginRedirect(s *stream) error {
+	if err := a.completeHandshake(s, false); err != nil {
+		return err
+	}
+	return s.sendMessage(&protocol.SwitchMessage{Standby: new(protocol.Standby)})
+}
+
+// handleRedirectStatus moves the stream if the status confirms a new connection or admits a former standby.
+func (a *Agent) handleRedirectStatus(message *protocol.ReplicaMessage) {
+	replicas := &a.replicas
+	next, current := replicas.redirect, replicas.getSynchronizedStream()
+	if next.isStandbyReady && !message.StandbyStatus.IsAdmitted {
+		return
+	}
+	if current == nil || next.replica.stream != nil || message.GetRemainingFreshness() <= 0 || current.pollTransfer() {
+		replicas.closeRedirect()
+		return
+	}
+	if replicas.standby != nil && replicas.standby.replica == next.replica {
+		replicas.closeStandby()
+	}
+	replicas.recordFailure(current, errRebalanced)
+	next.replica.stream, replicas.redirect, replicas.synchronizedAddress = next, nil, ""
+	replicas.recordProgress(next)
+	a.counters[counterConnectionAttempts].Add(1)
+	a.goroutines.Go(func() { _ = a.sendHello(next) })
+}
