@@ -45,6 +45,7 @@ type (
 	ReplicaStatus      = apitypes.ReplicaStatus
 	RestoreReport      = apitypes.RestoreReport
 	RevivedPort        = apitypes.RevivedPort
+	Resource           = apitypes.Resource
 	Rule               = apitypes.Rule
 	Session            = apitypes.Session
 	Status             = apitypes.Status

@@ -27,6 +27,16 @@ func listResources[Item any](ctx context.Context, c *Client, pathComponents ...s
 	}
 }
 
+// ListResources returns all of a tenant's resources of one type.
+func ListResources[Item Resource](c *Client, ctx context.Context, tenant string) ([]Item, error) {
+	return listResources[Item](ctx, c, "tenants", tenant, (*new(Item)).GetCollectionName())
+}
+
+// GetResource returns one of a tenant's resources by name.
+func GetResource[Item Resource](c *Client, ctx context.Context, tenant, name string) (Item, error) {
+	return getResource[Item](ctx, c, "tenants", tenant, (*new(Item)).GetCollectionName(), name)
+}
+
 // ListHosts returns all hosts.
 func (c *Client) ListHosts(ctx context.Context) ([]HostStatus, error) {
 	return listResources[HostStatus](ctx, c, "hosts")

@@ -4,7 +4,7 @@ package apitypes
 type TableEntry struct {
 	NetworkID uint64 `json:"network_id"`
 	Network   string `json:"network,omitzero" doc:"tenant/network, unless the network has been deleted."`
-	Kind      string `json:"kind" enum:"network,port,peer,rule"`
+	Kind      string `json:"kind" doc:"Such as network, port, peer or rule."`
 	ID        uint64 `json:"id"`
 	Value     any    `json:"value" doc:"The fields of the entry, which depend on its kind."`
 }

@@ -7,16 +7,6 @@ type Page[Item any] struct {
 	Version uint64 `json:"version" doc:"The version at which the page was read."`
 }
 
-// A Policy is everything that a tenant owns, read at one version.
-type Policy struct {
-	Version  uint64    `json:"version"`
-	Tenant   Tenant    `json:"tenant"`
-	Networks []Network `json:"networks"`
-	Ports    []Port    `json:"ports"`
-	Rules    []Rule    `json:"rules"`
-	Peerings []Peering `json:"peerings"`
-}
-
 // HostStatus is a host and the state of its switch.
 type HostStatus struct {
 	Host

@@ -38,16 +38,6 @@ type Tenant struct {
 	Version      uint64 `json:"version" doc:"The last version that wrote the tenant or one of its networks, ports, rules or active peerings."`
 }
 
-// A Quota limits the requests of a tenant's tokens. A zero field selects the default.
-type Quota struct {
-	MaxNetworks      int `json:"max_networks,omitzero"`
-	MaxPorts         int `json:"max_ports,omitzero"`
-	MaxRules         int `json:"max_rules,omitzero"`
-	MaxPeerings      int `json:"max_peerings,omitzero"`
-	ChangesPerSecond int `json:"changes_per_second,omitzero"`
-	MaxTableBytes    int `json:"max_table_bytes,omitzero" doc:"Limits the tenant's table_bytes. Absent for the default, 128 MiB."`
-}
-
 // A Network is an isolated address space. Its first usable address is the gateway.
 type Network struct {
 	Name       string   `json:"name"`
@@ -198,3 +188,15 @@ type OperationSummary struct {
 	Tenant string `json:"tenant,omitempty"`
 	Name   string `json:"name,omitempty" doc:"Name of the resource; for a peering, a and b separated by a space."`
 }
+
+// GetCollectionName implements Resource.
+func (Network) GetCollectionName() string { return "networks" }
+
+// GetCollectionName implements Resource.
+func (Port) GetCollectionName() string { return "ports" }
+
+// GetCollectionName implements Resource.
+func (Rule) GetCollectionName() string { return "rules" }
+
+// GetCollectionName implements Resource.
+func (Peering) GetCollectionName() string { return "peerings" }

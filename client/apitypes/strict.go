@@ -67,6 +67,7 @@ func decodeRule(decoder *jsontext.Decoder, rule *Rule) error {
 		RemoteGroup   *string `json:"remote_group"`
 		RemoteNetwork *uint64 `json:"remote_network"`
 		Protocol      *string `json:"protocol"`
+		AddressFamily *string `json:"address_family"`
 	}
 	if err := json.UnmarshalDecode(decoder, &fields); err != nil {
 		return err
@@ -78,6 +79,7 @@ func decodeRule(decoder *jsontext.Decoder, rule *Rule) error {
 		setMatchField(decoder, "remote_group", fields.RemoteGroup, &rule.RemoteGroup),
 		setMatchField(decoder, "remote_network", fields.RemoteNetwork, &rule.RemoteNetwork),
 		setMatchField(decoder, "protocol", fields.Protocol, &rule.Protocol),
+		setMatchField(decoder, "address_family", fields.AddressFamily, &rule.AddressFamily),
 	)
 }
 

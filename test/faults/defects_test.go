@@ -97,12 +97,12 @@ var defects = []defect{
 		profile: "reference", expectedCheck: checker.CheckIsolation,
 	},
 	{
-		name: "a port range starts one too low", directory: "internal/wire/flowtable", function: "getBounds",
+		name: "a port range starts one too low", directory: "internal/wire/flowtable", function: "GetBounds",
 		code:    "if r.PortMin > 0 { r.PortMin-- }",
 		profile: "reference", expectedCheck: checker.CheckPacketVerdicts,
 	},
 	{
-		name: "a port range ends one too high", directory: "internal/wire/flowtable", function: "getBounds",
+		name: "a port range ends one too high", directory: "internal/wire/flowtable", function: "GetBounds",
 		code:    "if r.PortMax > 0 { r.PortMax++ }",
 		profile: "reference", expectedCheck: checker.CheckPacketVerdicts,
 	},

@@ -20,15 +20,6 @@ type Header struct {
 	ExpectedVersion *uint64 `json:"expected_version,omitzero"`
 }
 
-// A Document is an exported policy. Its JSON encoding is a policy file.
-type Document struct {
-	Header
-	Networks []client.Network `json:"networks"`
-	Ports    []client.Port    `json:"ports"`
-	Rules    []Rule           `json:"rules"`
-	Peerings []client.Peering `json:"peerings"`
-}
-
 // Export returns the document that describes current. Applying it changes nothing.
 func Export(current client.Policy) Document {
 	document := convertPolicy(current, NewNetworkNames(current.Tenant.Name, current.Networks, current.Peerings))
@@ -48,13 +39,16 @@ func Export(current client.Policy) Document {
 // convertPolicy returns the normalized resources of current, with their ids and versions.
 func convertPolicy(current client.Policy, names *NetworkNames) Document {
 	document := Document{
-		Header:   Header{FormatVersion, names.tenant, &current.Tenant.Version},
-		Networks: current.Networks,
-		Ports:    current.Ports,
-		Rules:    make([]Rule, len(current.Rules)),
+		Header: Header{FormatVersion, names.tenant, &current.Tenant.Version},
+		Rules:  make([]Rule, len(current.Rules)),
 		Peerings: slices.DeleteFunc(slices.Clone(current.Peerings), func(peering client.Peering) bool {
 			return isIncomingRequest(names.tenant, peering)
 		}),
+	}
+	for field, list := range reflect.ValueOf(&document).Elem().Fields() { // The other lists have the types of the API.
+		if field.Type.Kind() == reflect.Slice && field.Name != "Rules" && field.Name != "Peerings" {
+			list.Set(reflect.ValueOf(current).FieldByName(field.Name))
+		}
 	}
 	for index, rule := range current.Rules {
 		document.Rules[index] = Rule{rule, names.FormatRemoteNetwork(rule)}

@@ -11,9 +11,6 @@ import (
 	"norvale.example/fabric/client"
 )
 
-// kinds is in the order in which a transaction writes them: a resource follows those that it names.
-var kinds = []anyKind{networkKind, peeringKind, ruleKind, portKind}
-
 // A kind describes one kind of resource. Document must have a list of Resource.
 type kind[Resource any] struct {
 	name string

@@ -53,12 +53,6 @@ func mayActivatePeering(operation client.Operation) bool {
 	return isPeeringOperation(operation) && operation.Type != client.OperationPeeringDelete
 }
 
-func isRevocation(operations []client.Operation) bool {
-	return !slices.ContainsFunc(operations, func(operation client.Operation) bool {
-		return !slices.Contains([]string{client.OperationRuleDelete, client.OperationPeeringDelete, client.OperationPortDelete}, operation.Type)
-	})
-}
-
 // estimateOperations only selects a queue: the applier charges what it has counted.
 func (r *request) estimateOperations(state *intent.State, operations []client.Operation) admission.Request {
 	return admission.Request{
@@ -67,7 +61,7 @@ func (r *request) estimateOperations(state *intent.State, operations []client.Op
 		IsBulk:     state.IsLargeTransaction(r.actor, operations),
 
 		IsEstimateReliable: !slices.ContainsFunc(operations, mayActivatePeering),
-		IsRevocation:       isRevocation(operations),
+		IsRevocation:       intent.IsRevocation(operations),
 	}
 }
 

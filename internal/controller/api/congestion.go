@@ -16,7 +16,7 @@ var growthOperations = []string{
 
 // describeNetworkWrite names no network for a revocation, which congestion must not delay.
 func (r *request) describeNetworkWrite(state *intent.State, operations []client.Operation) admission.NetworkWrite {
-	if isRevocation(operations) {
+	if intent.IsRevocation(operations) {
 		return admission.NetworkWrite{}
 	}
 	return admission.NetworkWrite{

@@ -2,23 +2,47 @@ package api
 
 import (
 	"math"
+	"net/http"
+	"strings"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 )
 
-// newGetHandler serves the resource that the path values tenant and name identify.
-func newGetHandler[Resource any](s *server, get func(*intent.State, intent.Actor, string, string) (Resource, error)) handler {
-	return newJSONHandler(func(r *request) (Resource, error) {
-		return readState(s, func(state *intent.State) (Resource, error) {
-			return get(state, r.actor, r.PathValue("tenant"), r.PathValue("name"))
-		})
-	})
+// listResourceRoutes returns the routes that list and get the resources of view.
+func (s *server) listResourceRoutes(view *intent.ResourceView) []route {
+	path, noun := "/v1/tenants/{tenant}/"+view.Collection, strings.ReplaceAll(view.Name, "_", " ")
+	list := route{
+		id: "list_" + strings.ReplaceAll(view.Collection, "-", "_"), method: http.MethodGet, path: path, roles: readers,
+		summary: "List a tenant's " + strings.ReplaceAll(view.Collection, "-", " "), parameters: pageParameters,
+		handler: newJSONHandler(func(r *request) (any, error) {
+			return readPage(s, r, view.HasNetworkFilter, func(state *intent.State, page intent.Page) (any, error) {
+				return view.ListPage(state, r.actor, r.PathValue("tenant"), page)
+			})
+		}),
+	}
+	list.handler.responseType = view.PageType
+	if view.HasNetworkFilter {
+		list.parameters = networkPageParameters
+	}
+	if view.Get == nil {
+		return []route{list}
+	}
+	get := route{
+		id: "get_" + view.Name, method: http.MethodGet, path: path + "/{name}", roles: readers, summary: "Get a " + noun,
+		handler: newJSONHandler(func(r *request) (any, error) {
+			return readState(s, func(state *intent.State) (any, error) {
+				return view.Get(state, r.actor, r.PathValue("tenant"), r.PathValue("name"))
+			})
+		}),
+	}
+	get.handler.responseType = view.ItemType
+	return []route{list, get}
 }
 
 // newListHandler serves a top-level collection.
 func newListHandler[Item any](s *server, list func(*intent.State, intent.Actor, intent.Page) ([]Item, string, error)) handler {
-	return newJSONHandler(func(r *request) (client.Page[Item], error) { return readPage(s, r, list) })
+	return newJSONHandler(func(r *request) (client.Page[Item], error) { return readItems(s, r, list) })
 }
 
 // newChildListHandler serves a collection of the resource that the path value parentKey names.
@@ -26,27 +50,38 @@ func newChildListHandler[Item any](
 	s *server, parentKey string, list func(*intent.State, intent.Actor, string, intent.Page) ([]Item, string, error),
 ) handler {
 	return newJSONHandler(func(r *request) (client.Page[Item], error) {
-		return readPage(s, r, func(state *intent.State, actor intent.Actor, page intent.Page) ([]Item, string, error) {
+		return readItems(s, r, func(state *intent.State, actor intent.Actor, page intent.Page) ([]Item, string, error) {
 			return list(state, actor, r.PathValue(parentKey), page)
 		})
 	})
 }
 
-func readPage[Item any](
+func readItems[Item any](
 	s *server, r *request, list func(*intent.State, intent.Actor, intent.Page) ([]Item, string, error),
 ) (client.Page[Item], error) {
-	limit, err := r.getLimit(maxPageSize)
-	if err != nil {
-		return client.Page[Item]{}, err
-	}
-	page := intent.Page{After: r.getString(afterNameParameter), Limit: limit, Network: r.getString(networkParameter)}
-	if err := s.beginResourceRead(r, getScanLimit[Item](page)); err != nil {
-		return client.Page[Item]{}, err
-	}
-	return readTenant(s, r, func(state *intent.State) (client.Page[Item], error) {
+	_, isGroup := any((*Item)(nil)).(*client.Group)
+	return readPage(s, r, isGroup, func(state *intent.State, page intent.Page) (client.Page[Item], error) {
 		items, next, err := list(state, r.actor, page)
 		return client.Page[Item]{Items: items, Next: next, Version: state.GetVisibleVersion(r.actor)}, err
 	})
+}
+
+// readPage admits the read of a list with a network filter by the resources that it visits.
+func readPage[Page any](s *server, r *request, hasNetworkFilter bool, read func(*intent.State, intent.Page) (Page, error)) (zero Page, _ error) {
+	limit, err := r.getLimit(maxPageSize)
+	if err != nil {
+		return zero, err
+	}
+	page, scanLimit := intent.Page{After: r.getString(afterNameParameter), Limit: limit, Network: r.getString(networkParameter)}, 0
+	if hasNetworkFilter && page.Network != "" {
+		scanLimit = math.MaxInt
+	} else if hasNetworkFilter {
+		scanLimit = limit
+	}
+	if err := s.beginResourceRead(r, scanLimit); err != nil {
+		return zero, err
+	}
+	return readTenant(s, r, func(state *intent.State) (Page, error) { return read(state, page) })
 }
 
 // readTenant is readState after beginResourceRead. A long read does not delay the applier.
@@ -56,19 +91,6 @@ func readTenant[Result any](s *server, r *request, read func(*intent.State) (Res
 	}
 	s.Replica.ReadTenant(r.pathTenant, r.actor, func(state *intent.State) { result, err = read(state) })
 	return result, err
-}
-
-// getScanLimit returns the most ports and rules that reading page visits.
-func getScanLimit[Item any](page intent.Page) int {
-	switch any((*Item)(nil)).(type) {
-	case *client.Port, *client.Rule, *client.Group:
-		if page.Network != "" {
-			return math.MaxInt
-		}
-		return page.Limit
-	default:
-		return 0
-	}
 }
 
 func (s *server) getTenant(r *request) (client.Tenant, error) {

@@ -90,7 +90,7 @@ func (s *server) listBatchRoutes() []route {
 }
 
 func (s *server) listTenantRoutes() []route {
-	return []route{{
+	routes := []route{{
 		id: "list_tenants", method: http.MethodGet, path: "/v1/tenants", roles: readers,
 		summary:    "List tenants",
 		parameters: pageParameters,
@@ -104,43 +104,15 @@ func (s *server) listTenantRoutes() []route {
 		summary: "Get all resources of a tenant at one version",
 		handler: newJSONHandler(s.getPolicy),
 	}, {
-		id: "list_networks", method: http.MethodGet, path: "/v1/tenants/{tenant}/networks", roles: readers,
-		summary:    "List a tenant's networks",
-		parameters: pageParameters,
-		handler:    newChildListHandler(s, "tenant", (*intent.State).ListNetworks),
-	}, {
-		id: "get_network", method: http.MethodGet, path: "/v1/tenants/{tenant}/networks/{name}", roles: readers,
-		summary: "Get a network",
-		handler: newGetHandler(s, (*intent.State).GetNetwork),
-	}, {
-		id: "list_ports", method: http.MethodGet, path: "/v1/tenants/{tenant}/ports", roles: readers,
-		summary:    "List a tenant's ports",
-		parameters: networkPageParameters,
-		handler:    newChildListHandler(s, "tenant", (*intent.State).ListPorts),
-	}, {
-		id: "get_port", method: http.MethodGet, path: "/v1/tenants/{tenant}/ports/{name}", roles: readers,
-		summary: "Get a port",
-		handler: newGetHandler(s, (*intent.State).GetPort),
-	}, {
-		id: "list_rules", method: http.MethodGet, path: "/v1/tenants/{tenant}/rules", roles: readers,
-		summary:    "List a tenant's rules",
-		parameters: networkPageParameters,
-		handler:    newChildListHandler(s, "tenant", (*intent.State).ListRules),
-	}, {
-		id: "get_rule", method: http.MethodGet, path: "/v1/tenants/{tenant}/rules/{name}", roles: readers,
-		summary: "Get a rule",
-		handler: newGetHandler(s, (*intent.State).GetRule),
-	}, {
 		id: "list_groups", method: http.MethodGet, path: "/v1/tenants/{tenant}/groups", roles: readers,
 		summary:    "List a tenant's groups",
 		parameters: networkPageParameters,
 		handler:    newChildListHandler(s, "tenant", (*intent.State).ListGroups),
-	}, {
-		id: "list_peerings", method: http.MethodGet, path: "/v1/tenants/{tenant}/peerings", roles: readers,
-		summary:    "List a tenant's peerings",
-		parameters: pageParameters,
-		handler:    newChildListHandler(s, "tenant", (*intent.State).ListPeerings),
 	}}
+	for _, view := range intent.ResourceViews {
+		routes = append(routes, s.listResourceRoutes(view)...)
+	}
+	return routes
 }
 
 func (s *server) listHostRoutes() []route {

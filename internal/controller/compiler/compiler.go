@@ -68,16 +68,8 @@ func New(state *intent.State) *Compiler {
 
 func appendAllEntries(entries []flowtable.Entry, state *intent.State, network *intent.Network) []flowtable.Entry {
 	entries = append(entries, encodeNetwork(network))
-	for port := range state.NetworkPorts(network.ID) {
-		if state.HasTableEntry(port) {
-			entries = append(entries, encodePort(state, port))
-		}
-	}
-	for rule := range state.NetworkRules(network.ID) {
-		entries = append(entries, encodeRule(rule))
-	}
-	for peerID := range state.PeerIDs(network.ID) {
-		entries = append(entries, encodePeer(state.GetNetworkByID(peerID)))
+	for _, encoder := range entryEncoders[flowtable.KindNetwork+1:] {
+		entries = encoder.appendAll(entries, state, network.ID)
 	}
 	return entries
 }
@@ -171,25 +163,11 @@ func (c *Compiler) listEntryChanges(
 	} else if network.Version == whole.Version {
 		puts = append(puts, encodeNetwork(network))
 	}
-	for _, id := range change.PortIDs {
-		if port := c.state.FindPort(change.NetworkID, id); port != nil && c.state.HasTableEntry(port) {
-			puts = append(puts, encodePort(c.state, port))
+	for _, key := range change.Entries {
+		if entry := entryEncoders[key.Kind].encode(c.state, whole, change.NetworkID, key.ID); entry != "" {
+			puts = append(puts, entry)
 		} else {
-			deletes = append(deletes, flowtable.Key{Kind: flowtable.KindPort, ID: id})
-		}
-	}
-	for _, id := range change.PeerIDs {
-		if c.state.ArePeered(change.NetworkID, id) {
-			puts = append(puts, encodePeer(c.state.GetNetworkByID(id)))
-		} else {
-			deletes = append(deletes, flowtable.Key{Kind: flowtable.KindPeer, ID: id})
-		}
-	}
-	for _, id := range change.RuleIDs {
-		if rule := whole.FindRule(id); rule != nil && rule.NetworkID == change.NetworkID {
-			puts = append(puts, encodeRule(rule))
-		} else {
-			deletes = append(deletes, flowtable.Key{Kind: flowtable.KindRule, ID: id})
+			deletes = append(deletes, key)
 		}
 	}
 	return puts, deletes

@@ -341,7 +341,7 @@ func (s *costState) measureRequest(request costRequest) requestCost {
 		for index, segment := range s.Compile(result.Change) {
 			change := result.Change.Networks[index]
 			cost.fanOutSize += segment.GetFanOutSize()
-			cost.changeCount += len(change.PortIDs) + len(change.RuleIDs) + len(change.JoinedHostIDs) + len(change.LeftHostIDs)
+			cost.changeCount += len(change.Entries) + len(change.JoinedHostIDs) + len(change.LeftHostIDs)
 		}
 	}
 	cost.duration, cost.work = readThreadCPUTime(s.tb)-startTime, s.state.GetWork()-startWork

@@ -5,6 +5,70 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
+// An entryEncoder compiles the entries of one kind.
+type entryEncoder struct {
+	// appendAll appends those of a network that exists.
+	appendAll func(entries []flowtable.Entry, state *intent.State, networkID uint64) []flowtable.Entry
+	// encode returns "" if the network has no such entry after change.
+	encode func(state *intent.State, change *intent.Change, networkID, id uint64) flowtable.Entry
+}
+
+// entryEncoders has one encoder for each kind after flowtable.KindNetwork.
+var entryEncoders = [...]entryEncoder{
+	flowtable.KindPort: newRecordEncoder(encodePort),
+	flowtable.KindPeer: {appendPeers, encodeChangedPeer},
+	flowtable.KindRule: {appendRules, encodeChangedRule},
+}
+
+// newRecordEncoder returns the encoder of a kind that has a table in each network. encode returns "" for a record without an entry.
+func newRecordEncoder[R any](encode func(*intent.State, *R) flowtable.Entry) entryEncoder {
+	table := intent.GetNetworkTable[R]()
+	return entryEncoder{
+		appendAll: func(entries []flowtable.Entry, state *intent.State, networkID uint64) []flowtable.Entry {
+			for record := range table.Iterate(state, networkID) {
+				if entry := encode(state, record); entry != "" {
+					entries = append(entries, entry)
+				}
+			}
+			return entries
+		},
+		encode: func(state *intent.State, _ *intent.Change, networkID, id uint64) flowtable.Entry {
+			if record := table.Find(state, networkID, id); record != nil {
+				return encode(state, record)
+			}
+			return ""
+		},
+	}
+}
+
+func appendPeers(entries []flowtable.Entry, state *intent.State, networkID uint64) []flowtable.Entry {
+	for peerID := range state.PeerIDs(networkID) {
+		entries = append(entries, encodePeer(state.GetNetworkByID(peerID)))
+	}
+	return entries
+}
+
+func encodeChangedPeer(state *intent.State, _ *intent.Change, networkID, peerID uint64) flowtable.Entry {
+	if !state.ArePeered(networkID, peerID) {
+		return ""
+	}
+	return encodePeer(state.GetNetworkByID(peerID))
+}
+
+func appendRules(entries []flowtable.Entry, state *intent.State, networkID uint64) []flowtable.Entry {
+	for rule := range state.NetworkRules(networkID) {
+		entries = append(entries, encodeRule(rule))
+	}
+	return entries
+}
+
+func encodeChangedRule(_ *intent.State, change *intent.Change, networkID, id uint64) flowtable.Entry {
+	if rule := change.FindRule(id); rule != nil && rule.NetworkID == networkID {
+		return encodeRule(rule)
+	}
+	return ""
+}
+
 func encodeNetwork(network *intent.Network) flowtable.Entry {
 	return flowtable.Network{
 		ID: network.ID, TenantID: network.TenantID, MTU: network.MTU, CIDRs: network.CIDRs, DNSServers: network.DNSServers,
@@ -16,6 +80,9 @@ func encodePeer(peer *intent.Network) flowtable.Entry {
 }
 
 func encodePort(state *intent.State, port *intent.Port) flowtable.Entry {
+	if !state.HasTableEntry(port) {
+		return ""
+	}
 	entry := flowtable.Port{
 		ID: port.ID, MAC: port.MAC, Disabled: port.Disabled, Addresses: port.Addresses, Groups: port.Groups,
 		Limits: flowtable.PortLimits(port.Limits), Bindings: make([]flowtable.Binding, 0, 2), MoveCount: port.MoveCount,
@@ -43,21 +110,4 @@ func newBinding(host *intent.Host) flowtable.Binding {
 	}
 }
 
-func encodeRule(rule *intent.Rule) flowtable.Entry {
-	entry := flowtable.Rule{
-		ID: rule.ID, Name: rule.Name, Direction: flowtable.Ingress, Priority: rule.Priority, Action: flowtable.Deny,
-		Family: flowtable.Family(rule.IPVersion), TargetGroup: rule.TargetGroup, RemoteGroup: rule.RemoteGroup,
-		RemoteCIDR: rule.RemoteCIDR, RemoteNetworkID: rule.RemoteNetworkID, Protocol: rule.Protocol,
-		IsRemoteGroupInRemoteNetwork: rule.RemoteGroup != "" && rule.GetRemoteGroupNetworkID() != rule.NetworkID,
-	}
-	if rule.Egress {
-		entry.Direction = flowtable.Egress
-	}
-	if rule.Allow {
-		entry.Action = flowtable.Allow
-	}
-	if rule.HasPortMin || rule.HasPortMax {
-		entry.PortMin, entry.PortMax = rule.PortMin, rule.PortMax
-	}
-	return entry.Encode()
-}
+func encodeRule(rule *intent.Rule) flowtable.Entry { return rule.ToEntry().Encode() }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"norvale.example/fabric/client/apitypes"
-	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/idempotency"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
@@ -20,7 +19,7 @@ func (s *State) Authenticate(secret string, now time.Time) (Actor, error) {
 
 // CheckToken returns an error if the token of actor is revoked or expired, even if a later token has the same secret.
 func (s *State) CheckToken(actor Actor, now time.Time) error {
-	return checkTokenValid(collection.GetValue(&s.tokens, actor.TokenID), now)
+	return checkTokenValid(tokenKind.findByID(s, actor.TokenID), now)
 }
 
 func checkTokenValid(token *Token, now time.Time) error {
@@ -36,7 +35,7 @@ func checkTokenValid(token *Token, now time.Time) error {
 // GetEnrolledHost returns the host that actor has enrolled under name in version. It authorizes the enrollment again: version may
 // be the stored result of another request, because a sender can make the 64-bit hashes of two of its bodies equal.
 func (s *State) GetEnrolledHost(actor Actor, name string, version uint64) (*Host, error) {
-	host, token := s.FindHost(name), collection.GetValue(&s.tokens, actor.TokenID)
+	host, token := s.FindHost(name), tokenKind.findByID(s, actor.TokenID)
 	switch {
 	case token == nil:
 		return nil, newUnknownTokenError()
@@ -54,8 +53,8 @@ func (s *State) resolveActor(claimed Actor) (Actor, *Error) {
 	if claimed.TokenID == SystemActor.TokenID && claimed.Role == SystemActor.Role {
 		return SystemActor, nil
 	}
-	token, exists := s.tokens.Get(claimed.TokenID)
-	if !exists {
+	token := tokenKind.findByID(s, claimed.TokenID)
+	if token == nil {
 		return Actor{}, newUnknownTokenError()
 	}
 	return s.getTokenActor(token), nil

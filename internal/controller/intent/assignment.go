@@ -8,6 +8,7 @@ import (
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/syntax"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // MAC and IP addresses must be unique within a network in the final state of a transaction. So one transaction can
@@ -47,9 +48,9 @@ func (t *transaction) findOtherMACOwner(port *Port) string {
 	}
 	// The transaction has written all owners but at most one, whose id is the rest of the sum.
 	remainingID, _ := t.networksByID[port.NetworkID].macOwnerSums.Get(convertMACToNumber(port.MAC))
-	for _, portID := range collection.SortUnique(slices.Clone(t.getNetworkChange(port.NetworkID).PortIDs)) {
-		if addOwner(portID) {
-			remainingID -= portID
+	for _, key := range sortEntries(slices.Clone(t.getNetworkChange(port.NetworkID).Entries)) {
+		if key.Kind == flowtable.KindPort && addOwner(key.ID) {
+			remainingID -= key.ID
 		}
 	}
 	addOwner(remainingID)

@@ -49,6 +49,8 @@ type BatchBudget struct {
 	totalCost     impliedCost
 	costsByPayer  map[string]impliedCost // It has a key for each payer with an admitted transaction.
 	refusedPayers map[string]bool
+	// isLevel3Result leaves out the operations of later levels, which an entry of that level can name as an unknown type.
+	isLevel3Result bool
 }
 
 // NewBatchBudget returns a budget that is valid until s changes.
@@ -62,6 +64,11 @@ func (s *State) NewBatchBudget(actor Actor) *BatchBudget {
 // unless that needs a preparation, which only the first transaction of a payer gets.
 func (b *BatchBudget) AdmitTransaction(operations []apitypes.Operation) *Error {
 	cost := b.estimateTransaction(operations)
+	for index := range operations {
+		if descriptor := getDescriptor(&operations[index]); descriptor.level > Level3 && !b.isLevel3Result {
+			cost.recordCount += descriptor.estimateCost(b.state, b.actor, &operations[index]) / listItemsPerWrite
+		}
+	}
 	payer := b.state.GetPayer(b.actor, operations)
 	previousCost, hasTransaction := b.costsByPayer[payer]
 	totalCost, payerCost := b.totalCost.add(cost), previousCost.add(cost)
@@ -90,6 +97,7 @@ func (s *State) listLevel3Refusals(actor Actor, entry *Command) []*Error {
 	refusals := make([]*Error, len(entry.Batch.Transactions))
 	if s.HasLevel(Level3) && entry.loggedFormatVersion < Level4 && actor.IsTenant() {
 		budget := s.NewBatchBudget(actor)
+		budget.isLevel3Result = true
 		for index := range refusals {
 			refusals[index] = budget.AdmitTransaction(entry.Batch.Transactions[index].Operations)
 		}

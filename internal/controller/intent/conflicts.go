@@ -51,12 +51,10 @@ func (t *transaction) findConflictingRule(rule *Rule) (conflicting *Rule) {
 		return nil
 	}
 	// Target groups are not compared: a port can join any two groups.
+	box := newMatchBox(rule, remote)
 	isConflicting := func(other *Rule) bool {
-		if !rule.OverlapsTransport(other) {
-			return false
-		}
 		otherRemote, canMatch := t.getRemoteMatch(other)
-		return canMatch && remote.overlaps(otherRemote)
+		return canMatch && rule.IPVersion == other.IPVersion && new(newMatchBox(other, otherRemote)).overlaps(&box)
 	}
 	scannedCount := 0
 	t.networksByID[rule.NetworkID].scanBucket(rule.GetOppositeBucket(), func(other *Rule) bool {
@@ -70,7 +68,7 @@ func (t *transaction) findConflictingRule(rule *Rule) (conflicting *Rule) {
 	if conflicting != nil || scannedCount <= maxScannedRuleCount {
 		return conflicting
 	}
-	return t.searchConflictIndex(rule, newMatchBox(rule, remote), isConflicting)
+	return t.searchConflictIndex(rule, box, isConflicting)
 }
 
 // scanBucket visits the rules of one bucket, oldest first.
@@ -118,9 +116,4 @@ func (m remoteMatch) restrictTo(cidr netip.Prefix) (remoteMatch, bool) {
 		m.addresses = cidr
 	}
 	return m, true
-}
-
-func (m remoteMatch) overlaps(other remoteMatch) bool {
-	return (m.networkID == 0 || other.networkID == 0 || m.networkID == other.networkID) &&
-		(!m.addresses.IsValid() || !other.addresses.IsValid() || m.addresses.Overlaps(other.addresses))
 }

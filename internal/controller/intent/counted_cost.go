@@ -1,5 +1,7 @@
 package intent
 
+import "norvale.example/fabric/internal/wire/flowtable"
+
 // The proposer estimates a batch on an earlier state, which a tenant can enlarge meanwhile through another replica. So Apply
 // counts what each transaction has done, in record writes, and stops at the limit that the entry states. Unlike Work, the count
 // depends on no cache or preparation. It reads neither hosts nor another tenant, which a refusal must not reveal.
@@ -22,7 +24,7 @@ const (
 // countExecutionCost returns the cost of the operations, whether they were accepted or rejected.
 func (t *transaction) countExecutionCost() (cost int) {
 	for _, write := range t.writes {
-		cost += 1 + write.kind.getTableSize(write.previous)/tableBytesPerWrite
+		cost += 1 + write.kind.measureEntry(write.previous)/tableBytesPerWrite
 	}
 	// The conflict check suspends the rules that name a deleted network.
 	if tenant := t.tenantsByID[t.actor.TenantID]; tenant != nil && len(t.deletedNetworks) > 0 && len(t.writtenRules) > 0 {
@@ -43,10 +45,10 @@ func (t *transaction) countCommitCost() (cost int) {
 		case !change.Affected || network == nil:
 		case network.tenant != tenant:
 			cost += foreignNetworkCost
-		case len(change.PeerIDs) > 0:
+		case len(change.selectEntries(flowtable.KindPeer)) > 0:
 			cost += network.ports.Len() / elementsPerWrite
-		case len(change.PortIDs) > 0:
-			cost += len(change.PortIDs) * network.peers.Len() / elementsPerWrite
+		default:
+			cost += len(change.selectEntries(flowtable.KindPort)) * network.peers.Len() / elementsPerWrite
 		}
 	}
 	if len(t.awaitedTenantVersions) > 0 {

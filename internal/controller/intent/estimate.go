@@ -1,7 +1,6 @@
 package intent
 
 import (
-	"slices"
 	"strings"
 
 	"norvale.example/fabric/client/apitypes"
@@ -27,13 +26,17 @@ func (s *State) GetPayer(actor Actor, operations []apitypes.Operation) (tenant s
 	return tenant
 }
 
-// CountResources returns the number of a tenant's networks, ports, rules and peerings, or 0 if there is no such tenant.
+// CountResources returns the number of a tenant's resources, or 0 if there is no such tenant.
 func (s *State) CountResources(tenantName string) int {
 	tenant, exists := s.tenantsByName.Get(tenantName)
 	if !exists {
 		return 0
 	}
-	return tenant.networks.Len() + tenant.ports.Len() + tenant.rules.Len() + tenant.peerings.Len()
+	count := tenant.networks.Len() + tenant.peerings.Len()
+	for _, kind := range recordKinds {
+		count += kind.countTenantRecords(tenant)
+	}
+	return count
 }
 
 // The weights of EstimateWork.
@@ -65,27 +68,32 @@ func (s *State) IsLargeTransaction(actor Actor, operations []apitypes.Operation)
 	return isLargeTransaction(actor, operations, s.CountRules)
 }
 
-// CountImpliedRecords estimates how many records and index entries an operation writes or distributes, besides its own.
+// A costEstimate returns how many records and index entries an operation writes or distributes, besides its own. It must not
+// depend on what actor cannot read. No result of Apply depends on it.
+type costEstimate func(s *State, actor Actor, operation *apitypes.Operation) int
+
+// CountImpliedRecords returns the costEstimate of an operation.
 func (s *State) CountImpliedRecords(actor Actor, operation *apitypes.Operation) int {
-	switch operation.Type {
-	case apitypes.OperationTenantDelete:
-		if _, err := s.resolveTenant(actor, operation.Tenant); err == nil {
-			return s.CountResources(operation.Tenant)
-		}
-	case apitypes.OperationNetworkDelete:
-		return s.countNetworkRecords(actor, operation.Tenant+"/"+operation.Name)
-	case apitypes.OperationPeeringCreate, apitypes.OperationPeeringAccept:
-		return s.countNetworkRecords(actor, operation.A) + s.countNetworkRecords(actor, operation.B)
-	}
+	return getDescriptor(operation).estimateCost(s, actor, operation)
+}
+
+func countOwnItems(_ *State, _ Actor, operation *apitypes.Operation) int {
 	return countListItems(operation)
 }
 
-func countListItems(operation *apitypes.Operation) int {
-	count := len(operation.Groups) + len(operation.AdditionalIPs) + len(operation.Networks)
-	if operation.Port != nil {
-		count += len(operation.Port.Groups) + len(operation.Port.AdditionalIPs)
+func countTenantRecords(s *State, actor Actor, operation *apitypes.Operation) int {
+	if _, err := s.resolveTenant(actor, operation.Tenant); err != nil {
+		return 0
 	}
-	return count
+	return s.CountResources(operation.Tenant)
+}
+
+func countDeletedNetworkRecords(s *State, actor Actor, operation *apitypes.Operation) int {
+	return s.countNetworkRecords(actor, operation.Tenant+"/"+operation.Name)
+}
+
+func countPeeredRecords(s *State, actor Actor, operation *apitypes.Operation) int {
+	return s.countNetworkRecords(actor, operation.A) + s.countNetworkRecords(actor, operation.B)
 }
 
 // hiddenNetworkRecordCount stands for a network that the actor cannot read, so that a delay does not reveal its size.
@@ -106,13 +114,29 @@ func (s *State) countNetworkRecords(actor Actor, qualifiedName string) int {
 
 // ListWrittenNetworkIDs returns the existing networks that operations may change and actor can read. It may repeat one.
 func (s *State) ListWrittenNetworkIDs(actor Actor, operations []apitypes.Operation) (networkIDs []uint64) {
-	estimator, names := s.newCostEstimator(actor), make([]networkName, 0, 4)
-	for index := range operations {
-		names = estimator.appendAffectedNetworks(names, estimator.findTenant(operations[index].Tenant), &operations[index])
+	estimator := s.newCostEstimator(actor)
+	addNetworkID := func(id uint64) {
+		if id != 0 && (len(networkIDs) == 0 || networkIDs[len(networkIDs)-1] != id) {
+			networkIDs = append(networkIDs, id)
+		}
 	}
-	for _, name := range slices.Compact(names) {
-		if network, exists := estimator.findTenant(name.tenant).networks.Get(name.network); exists {
-			networkIDs = append(networkIDs, network.ID)
+	addNetwork := func(tenant, name string) {
+		if network, exists := estimator.findTenant(tenant).networks.Get(name); exists {
+			addNetworkID(network.ID)
+		}
+	}
+	for index := range operations {
+		operation := &operations[index]
+		tenant, input := estimator.findTenant(operation.Tenant), describeInput(operation)
+		addNetwork(operation.Tenant, input.network)
+		if kind := getDescriptor(operation).kind; kind != nil {
+			addNetworkID(kind.findNetworkID(s, tenant, input.name))
+		}
+		if operation.A != "" && estimator.mayBeActivePeering(tenant, operation) {
+			for _, qualifiedName := range [...]string{operation.A, operation.B} {
+				tenantName, name, _ := strings.Cut(qualifiedName, "/")
+				addNetwork(tenantName, name)
+			}
 		}
 	}
 	return networkIDs

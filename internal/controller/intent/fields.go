@@ -1,22 +1,22 @@
 package intent
 
 import (
-	"math/bits"
+	"slices"
 
 	"norvale.example/fabric/client/apitypes"
 )
 
-// Every field of apitypes.Operation, and every nested field that is newer than the field that contains it. An error
-// names the first offending field in this order, so a new field goes last.
+// The fields of apitypes.Operation up to Level3. An error names the first offending field in this order, and then in the order of paths.
+// A kind's file defines its later fields.
 var (
 	fieldTenant          = defineField("tenant", Level1, func(o *apitypes.Operation) bool { return o.Tenant != "" })
 	fieldName            = defineField("name", Level1, func(o *apitypes.Operation) bool { return o.Name != "" })
 	fieldNetworks        = defineField("networks", Level1, func(o *apitypes.Operation) bool { return len(o.Networks) > 0 })
-	fieldNetwork         = defineField("network", Level1, func(o *apitypes.Operation) bool { return o.Network != nil })
-	fieldPort            = defineField("port", Level1, func(o *apitypes.Operation) bool { return o.Port != nil })
-	fieldRule            = defineField("rule", Level1, func(o *apitypes.Operation) bool { return o.Rule != nil })
+	fieldNetwork         = defineResourceField("network", Level1, describeNetworkInput)
+	fieldPort            = defineResourceField("port", Level1, describePortInput)
+	fieldRule            = defineResourceField("rule", Level1, describeRuleInput)
 	fieldQuota           = defineField("quota", Level1, func(o *apitypes.Operation) bool { return o.Quota != nil })
-	fieldToken           = defineField("token", Level1, func(o *apitypes.Operation) bool { return o.Token != nil })
+	fieldToken           = defineResourceField("token", Level1, describeTokenInput)
 	fieldHost            = defineField("host", Level1, func(o *apitypes.Operation) bool { return o.Host != "" })
 	fieldGroups          = defineField("groups", Level1, func(o *apitypes.Operation) bool { return o.Groups != nil })
 	fieldMAC             = defineField("mac", Level1, func(o *apitypes.Operation) bool { return o.MAC != "" })
@@ -34,9 +34,7 @@ var (
 	fieldLimits = defineField("limits", Level2, func(o *apitypes.Operation) bool {
 		return o.Limits != nil
 	})
-	fieldPortLimits = defineField("port.limits", Level2, func(o *apitypes.Operation) bool {
-		return o.Port != nil && o.Port.Limits != nil
-	})
+
 	fieldRemoteNetworkName = defineField("remote_network_name", Level2, func(o *apitypes.Operation) bool {
 		return o.RemoteNetworkName != ""
 	})
@@ -52,9 +50,7 @@ var (
 	fieldDisconnectPorts = defineField("disconnect_ports", Level2, func(o *apitypes.Operation) bool {
 		return o.DisconnectPorts
 	})
-	fieldMaxTableBytes = defineField("quota.max_table_bytes", Level2, func(o *apitypes.Operation) bool {
-		return o.Quota != nil && o.Quota.MaxTableBytes != 0
-	})
+
 	fieldUpdateFields = defineField("update_fields", Level3, func(o *apitypes.Operation) bool { return o.UpdateFields != nil })
 
 	resourceFields     = fieldTenant | fieldName
@@ -62,31 +58,132 @@ var (
 	preconditionFields = fieldExpectedID | fieldExpectedVersion
 )
 
-// A fieldSet has one bit for each element of fieldDescriptors.
+func init() { defineNestedField("quota", Level4, hasLaterLimit) }
+
+// A fieldSet has one bit for each field of apitypes.Operation.
 type fieldSet uint64
 
 type fieldDescriptor struct {
-	path      string // Of JSON names.
-	level     int    // The feature level that introduced the field.
+	path      string   // Of JSON names.
+	level     int      // The feature level that introduced the field.
+	bit       fieldSet // 0 for a nested field.
 	isPresent func(*apitypes.Operation) bool
+	// describe is set for a field that holds a resource. It returns false if the field is absent.
+	describe func(*apitypes.Operation) (resourceInput, bool)
 }
 
-var fieldDescriptors []fieldDescriptor
+// A resourceInput is what an operation states about its resource.
+type resourceInput struct {
+	name, network string
+	itemCount     int // Of all its lists.
+}
+
+var (
+	fieldDescriptors         []*fieldDescriptor // In the order of errors.
+	resourceFieldDescriptors []*fieldDescriptor // Those with describe, in the same order.
+	definedFields            fieldSet
+)
+
+// insertField keeps the order independent of that in which files are initialized.
+func insertField(fields []*fieldDescriptor, field *fieldDescriptor) []*fieldDescriptor {
+	index := slices.IndexFunc(fields, func(other *fieldDescriptor) bool {
+		return other.level > Level3 && (field.level <= Level3 || field.path < other.path)
+	})
+	if index < 0 {
+		index = len(fields)
+	}
+	return slices.Insert(fields, index, field)
+}
+
+// allocateField panics if a fieldSet has no free bit.
+func allocateField(used *fieldSet) fieldSet {
+	bit := *used + 1
+	if bit == 0 {
+		panic("apitypes.Operation has more fields than a fieldSet has bits: give each kind one field")
+	}
+	*used |= bit
+	return bit
+}
 
 func defineField(path string, level int, isPresent func(*apitypes.Operation) bool) fieldSet {
-	fieldDescriptors = append(fieldDescriptors, fieldDescriptor{path, level, isPresent})
-	return 1 << (len(fieldDescriptors) - 1)
+	field := &fieldDescriptor{path: path, level: level, bit: allocateField(&definedFields), isPresent: isPresent}
+	fieldDescriptors = insertField(fieldDescriptors, field)
+	return field.bit
+}
+
+// defineResourceField is defineField for a field that holds a resource.
+func defineResourceField(path string, level int, describe func(*apitypes.Operation) (resourceInput, bool)) fieldSet {
+	resourceFieldDescriptors = insertField(resourceFieldDescriptors, &fieldDescriptor{path: path, level: level, describe: describe})
+	return defineField(path, level, func(operation *apitypes.Operation) bool {
+		_, isPresent := describe(operation)
+		return isPresent
+	})
+}
+
+// defineNestedField defines a field above Level3 inside an older one. It is accepted wherever that one is.
+func defineNestedField(path string, level int, isPresent func(*apitypes.Operation) bool) {
+	fieldDescriptors = insertField(fieldDescriptors, &fieldDescriptor{path: path, level: level, isPresent: isPresent})
 }
 
 func listPresentFields(operation *apitypes.Operation) (fields fieldSet) {
-	for index := range fieldDescriptors {
-		if fieldDescriptors[index].isPresent(operation) {
-			fields |= 1 << index
+	for _, field := range fieldDescriptors {
+		if field.bit != 0 && field.isPresent(operation) {
+			fields |= field.bit
 		}
 	}
 	return fields
 }
 
 func (f fieldSet) getFirstName() string {
-	return fieldDescriptors[bits.TrailingZeros64(uint64(f))].path
+	return fieldDescriptors[slices.IndexFunc(fieldDescriptors, func(field *fieldDescriptor) bool { return field.bit&f != 0 })].path
+}
+
+// describeInput returns the first resource that operation holds, or else the name that it has.
+func describeInput(operation *apitypes.Operation) resourceInput {
+	for _, field := range resourceFieldDescriptors {
+		if input, isPresent := field.describe(operation); isPresent {
+			return input
+		}
+	}
+	if operation.A != "" {
+		return resourceInput{name: formatPeeringName(operation.A, operation.B)}
+	}
+	return resourceInput{name: operation.Name}
+}
+
+func countListItems(operation *apitypes.Operation) int {
+	count := len(operation.Groups) + len(operation.AdditionalIPs) + len(operation.Networks)
+	for _, field := range resourceFieldDescriptors {
+		input, _ := field.describe(operation)
+		count += input.itemCount
+	}
+	return count
+}
+
+func describeNetworkInput(operation *apitypes.Operation) (input resourceInput, isPresent bool) {
+	if network := operation.Network; network != nil {
+		return resourceInput{name: network.Name, network: network.Name}, true
+	}
+	return input, false
+}
+
+func describePortInput(operation *apitypes.Operation) (input resourceInput, isPresent bool) {
+	if port := operation.Port; port != nil {
+		return resourceInput{port.Name, port.Network, len(port.Groups) + len(port.AdditionalIPs)}, true
+	}
+	return input, false
+}
+
+func describeRuleInput(operation *apitypes.Operation) (input resourceInput, isPresent bool) {
+	if rule := operation.Rule; rule != nil {
+		return resourceInput{name: rule.Name, network: rule.Network}, true
+	}
+	return input, false
+}
+
+func describeTokenInput(operation *apitypes.Operation) (input resourceInput, isPresent bool) {
+	if token := operation.Token; token != nil {
+		return resourceInput{name: token.Name}, true
+	}
+	return input, false
 }

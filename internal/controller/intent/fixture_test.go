@@ -3,6 +3,8 @@ package intent
 import (
 	"bytes"
 	"encoding/json"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 var testTime = time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC)
@@ -121,7 +124,7 @@ func (f *fixture) readNetworkID(tenant, name string) uint64 {
 
 func (f *fixture) readPeerings(tenant string) []apitypes.Peering {
 	f.t.Helper()
-	peerings, _, err := f.ListPeerings(f.actor, tenant, Page{})
+	peerings, _, err := listResources[apitypes.Peering](f, tenant, Page{})
 	require.NoError(f.t, err)
 	return peerings
 }
@@ -143,4 +146,24 @@ func reloadState(t require.TestingT, state *State) *State {
 	reloaded, err := DecodeSnapshot(bytes.NewReader(encodeSnapshot(t, state.Snapshot())))
 	require.NoError(t, err)
 	return reloaded
+}
+
+func getView[Item apitypes.Resource]() *ResourceView {
+	return ResourceViews[slices.IndexFunc(ResourceViews, func(view *ResourceView) bool { return view.ItemType == reflect.TypeFor[Item]() })]
+}
+
+func listResources[Item apitypes.Resource](f *fixture, tenant string, page Page) (items []Item, next string, err error) {
+	value, err := getView[Item]().ListPage(f.State, f.actor, tenant, page)
+	result, _ := value.(apitypes.Page[Item])
+	return result.Items, result.Next, err
+}
+
+func (f *fixture) getRule(name string) (apitypes.Rule, error) {
+	value, err := getView[apitypes.Rule]().Get(f.State, f.actor, "acme", name)
+	rule, _ := value.(apitypes.Rule)
+	return rule, err
+}
+
+func (c *NetworkChange) listEntryIDs(kind flowtable.Kind) []uint64 {
+	return collection.MapSlice(c.selectEntries(kind), func(key flowtable.Key) uint64 { return key.ID })
 }

@@ -22,31 +22,40 @@ type requestTarget struct {
 	reverse *Peering // The record from b to a, or nil. It may be bound to a former network a.
 }
 
+// observeTarget returns what name resolved to in source at the first call.
+func (f *forkContext) observeTarget(source *State, name requestName) requestTarget {
+	return recordRead(f.reads, source, readKey{subject: "target", name: formatPeeringName(name.a, name.b)}, func(s *State) requestTarget {
+		return s.findRequestTarget(name)
+	})
+}
+
+// findTargetID returns the id of the network name.b, or 0. observeRequestTargets must have had an operation with name.
+func (f *forkContext) findTargetID(name requestName) uint64 {
+	return f.observeTarget(f.outside, name).id
+}
+
 // observedPeers holds the peers that a network of another tenant had when the fork was made.
 type observedPeers struct {
 	tenant   *tenantIndex // It is only compared.
 	revision uint64
 	peers    *btree.Map[uint64, uint64]
-	isRead   bool
 }
 
 // requestTargets holds the networks of other tenants that a fork's transaction names, or whose peerings it writes.
 type requestTargets struct {
-	byName map[requestName]requestTarget
 	// networks holds the stubs, by id. A stub and its tenant have their records. A named one also has its peers and reverse records.
 	networks map[uint64]*networkIndex
 	peers    map[uint64]*observedPeers // Of the named networks.
 }
 
-// findRequestTarget returns a nil network if name.b does not exist.
-func (s *State) findRequestTarget(name requestName) (*networkIndex, requestTarget) {
+func (s *State) findRequestTarget(name requestName) requestTarget {
 	tenantName, networkName, _ := strings.Cut(name.b, "/")
 	if owner := s.tenantsByName.Find(tenantName); owner != nil {
 		if network, exists := owner.networks.Get(networkName); exists {
-			return network, requestTarget{network.ID, collection.GetValue(&owner.peerings, formatPeeringName(name.b, name.a))}
+			return requestTarget{network.ID, collection.GetValue(&owner.peerings, formatPeeringName(name.b, name.a))}
 		}
 	}
-	return nil, requestTarget{}
+	return requestTarget{}
 }
 
 func (f *forkContext) observeRequestTargets(s *State, operations []apitypes.Operation) {
@@ -61,8 +70,8 @@ func (f *forkContext) observeRequestTarget(s *State, name requestName) {
 	if !strings.Contains(name.b, "/") || f.tenant.OwnsNetworkName(name.b) {
 		return
 	}
-	network, target := s.findRequestTarget(name)
-	collection.SetMapValue(&f.targets.byName, name, target)
+	target := f.observeTarget(s, name)
+	network := s.networksByID[target.id]
 	if network == nil {
 		return
 	}
@@ -80,7 +89,8 @@ func (f *forkContext) observeRequestTarget(s *State, name requestName) {
 
 // getOrCreateStub returns nil unless id was a network of another tenant when the fork was made.
 func (f *forkContext) getOrCreateStub(id uint64, qualifiedName string) *networkIndex {
-	if network := collection.GetValue(f.networks, id); network != nil && network.TenantID != f.tenant.ID && f.targets.networks[id] == nil {
+	network := collection.GetValue(&f.outside.shared.networks, id)
+	if network != nil && network.TenantID != f.tenant.ID && f.targets.networks[id] == nil {
 		tenantName, _, _ := strings.Cut(qualifiedName, "/")
 		collection.SetMapValue(&f.targets.networks, id, &networkIndex{Network: network, tenant: &tenantIndex{Tenant: &Tenant{ID: network.TenantID, Name: tenantName}}})
 	}
@@ -89,26 +99,15 @@ func (f *forkContext) getOrCreateStub(id uint64, qualifiedName string) *networkI
 
 // observePeers makes the preparation depend on the peers of a stub. It ignores any other network, and a nil f.
 func (f *forkContext) observePeers(network *networkIndex) {
-	if f != nil && f.targets.peers[network.ID] != nil {
-		f.targets.peers[network.ID].isRead = true
+	if f == nil || f.targets.peers[network.ID] == nil {
+		return
 	}
-}
-
-// matchesRequestTargets reports whether each target is the same network in s, with the same reverse record and observed peers.
-func (f *forkContext) matchesRequestTargets(s *State) bool {
-	for name, observed := range f.targets.byName {
-		if _, current := s.findRequestTarget(name); current != observed {
-			return false
-		}
-	}
-	for id, observed := range f.targets.peers {
+	id, observed := network.ID, f.targets.peers[network.ID]
+	f.requireAtApply(readKey{subject: "peers", id: id}, func(s *State) bool {
 		current := s.networksByID[id]
-		mayDiffer := current.tenant != observed.tenant || current.tenant.revision != observed.revision
-		if observed.isRead && mayDiffer && !slices.Equal(current.peers.Values(), observed.peers.Values()) {
-			return false
-		}
-	}
-	return true
+		return current != nil && (current.tenant == observed.tenant && current.tenant.revision == observed.revision ||
+			slices.Equal(current.peers.Values(), observed.peers.Values()))
+	})
 }
 
 // findPeeringSides returns a nil b for a request without a target.

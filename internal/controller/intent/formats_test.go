@@ -159,7 +159,7 @@ func TestSnapshotWithUnknownSectionOrFieldIsRefused(t *testing.T) {
 	empty := encodeSnapshot(t, NewState().Snapshot())
 	host := &storedpb.Host{Id: 1}
 	host.ProtoReflect().SetUnknown([]byte{0xf8, 0x07, 0x01})
-	for _, element := range [][]byte{appendElement(nil, 99, &storedpb.End{}), appendElement(nil, hostKind.section, host)} {
+	for _, element := range [][]byte{appendElement(nil, 99, &storedpb.End{}), appendElement(nil, hostKind.codec.Section, host)} {
 		_, err := DecodeSnapshot(bytes.NewReader(slices.Insert(slices.Clone(empty), len(snapshotMagic)+1, element...)))
 		require.ErrorContains(t, err, "needs a later release")
 	}

@@ -20,7 +20,7 @@ type HostSet struct {
 func (s *State) CaptureHosts() *HostSet {
 	s.forkMutex.Lock() // See ForkTenant.
 	defer s.forkMutex.Unlock()
-	return &HostSet{s.Version(), s.hosts.Copy(), s.hostsByName.Ordered.Copy(), s.metadata.Machines.takeovers, s.metadata.Machines.installations}
+	return &HostSet{s.Version(), s.shared.hosts.Copy(), s.shared.hostsByName.Copy(), s.metadata.Machines.takeovers, s.metadata.Machines.installations}
 }
 
 // GetByID returns nil if the host does not exist.
@@ -57,7 +57,7 @@ func (h *HostSet) FindMachine(machine Machine) *Host {
 }
 
 // CountHosts returns the number of hosts.
-func (s *State) CountHosts() int { return s.hosts.Len() }
+func (s *State) CountHosts() int { return s.getSharedTables().hosts.Len() }
 
 // CountHostPorts returns the number of ports that are bound or migrating to a host.
 func (s *State) CountHostPorts(hostID uint64) int {

@@ -193,7 +193,7 @@ func (s *State) checkJoinToken(actor Actor, hostName string) *Error {
 	if actor.Role != apitypes.RoleJoin {
 		return nil
 	}
-	switch allowedName := collection.GetValue(&s.tokens, actor.TokenID).HostName; {
+	switch allowedName := collection.GetValue(&s.getSharedTables().tokens, actor.TokenID).HostName; {
 	case allowedName == "" && s.FindHost(hostName) != nil:
 		return syntax.NewError(CodeAlreadyExists, "name", "host %q already exists: enrolling it needs a join token for that host", hostName)
 	case allowedName != "" && allowedName != hostName:
@@ -271,8 +271,8 @@ func (t *transaction) decommissionHost(operation *apitypes.Operation) *Error {
 }
 
 func (t *transaction) deleteJoinTokens(hostName string) {
-	t.addWork(workPerStep, t.tokens.Len())
-	for _, token := range t.tokens.Values() {
+	t.addWork(workPerStep, t.getSharedTables().tokens.Len())
+	for _, token := range t.getSharedTables().tokens.Values() {
 		if token.HostName == hostName {
 			tokenKind.write(t, token, nil)
 		}

@@ -1,22 +1,49 @@
 package intent
 
 import (
-	"iter"
+	"github.com/tidwall/btree"
 
-	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/record"
 )
 
 var hostKind = &recordKind[Host]{
-	name:           "host",
-	section:        getSectionNumber("hosts"),
-	captureRecords: func(s *State) iter.Seq[*Host] { return collection.IterateValues(s.hosts.Copy()) },
+	name:  "host",
+	codec: record.HostCodec,
 	identify: func(_ *State, host *Host) recordIdentity {
-		return recordIdentity{host.ID, host.Version, 0, host.Name}
+		return recordIdentity{id: host.ID, version: host.Version, name: host.Name}
 	},
-	replace:      (*State).replaceHost,
-	codec:        record.HostCodec,
-	isConsistent: func(s *State, host *Host) bool { return s.hostsByID[host.ID] == nil },
+	getSharedTable:      func(shared *sharedTables) *btree.Map[uint64, *Host] { return &shared.hosts },
+	getSharedNameTable:  func(shared *sharedTables) *btree.Map[string, *Host] { return &shared.hostsByName },
+	updateSharedIndexes: (*State).replaceHost,
+}
+
+func init() {
+	type t = *transaction
+	defineOperations(hostKind, map[string]operationDescriptor{
+		apitypes.OperationHostCreate: {
+			level: Level1, effect: effectCreate, execute: t.createHost, validate: validateTunnel, estimateCost: countOwnItems,
+			required: fieldName | fieldTunnelAddress, optional: fieldRack,
+		},
+		apitypes.OperationHostEnroll: {
+			level: Level1, effect: effectCreate, execute: t.enrollHost, validate: validateTunnel, estimateCost: countOwnItems,
+			role: apitypes.RoleJoin, required: fieldName, optional: fieldRack | fieldTunnelAddress, hasNoPreconditions: true,
+		},
+		apitypes.OperationHostUpdate: {
+			level: Level1, effect: effectUpdate, execute: t.updateHost, validate: validateTunnel, estimateCost: countOwnItems,
+			required: fieldName, optional: fieldRack | fieldTunnelAddress | fieldFormerMachineStopped | fieldPrivilegedTunnelPort | fieldTunnelMTU,
+		},
+		apitypes.OperationHostFence: {
+			level: Level1, effect: effectUpdate, execute: t.setHostFence, estimateCost: countOwnItems, required: fieldName,
+		},
+		apitypes.OperationHostUnfence: {
+			level: Level1, effect: effectUpdate, execute: t.setHostFence, estimateCost: countOwnItems, required: fieldName,
+		},
+		apitypes.OperationHostDecommission: {
+			level: Level1, effect: effectDelete, execute: t.decommissionHost, estimateCost: countOwnItems,
+			required: fieldName, optional: fieldTunnelAddress,
+		},
+	})
 }
 
 // getMinTunnelMTU returns the largest guest MTU that every host's tunnel is known to carry, or 0 if none is known.

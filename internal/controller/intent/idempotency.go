@@ -149,7 +149,7 @@ func (s *State) findFirstResult(actor Actor, key string, bodyHash uint64) (first
 	switch {
 	case shared == nil:
 		return nil, []uint64{sharedHash}
-	case shared.BodyHash == bodyHash || shared.TokenID == actor.TokenID || collection.GetValue(&s.tokens, shared.TokenID) == nil:
+	case shared.BodyHash == bodyHash || shared.TokenID == actor.TokenID || collection.GetValue(&s.getSharedTables().tokens, shared.TokenID) == nil:
 		return shared, nil
 	default:
 		return nil, []uint64{tokenHash, requestHash}

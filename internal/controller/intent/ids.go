@@ -3,7 +3,6 @@ package intent
 import (
 	"iter"
 
-	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
@@ -58,9 +57,7 @@ func (s *State) GetMissingReservation(command *Command) *Reservation {
 	}
 	reservation := &Reservation{TenantID: tenant.ID}
 	for index := range command.Operations {
-		switch command.Operations[index].Type {
-		case apitypes.OperationNetworkCreate, apitypes.OperationPortCreate, apitypes.OperationRulePut,
-			apitypes.OperationPeeringCreate, apitypes.OperationPeeringRequest:
+		if getDescriptor(&command.Operations[index]).effect == effectCreate {
 			reservation.Count++
 		}
 	}

@@ -10,9 +10,7 @@ import (
 	"norvale.example/fabric/internal/controller/intent/span"
 )
 
-// Each replace method substitutes the record next for previous and updates every index. A nil previous
-// inserts and a nil next deletes, so swapping the arguments undoes a call. A record is deleted only after
-// the records that refer to it.
+// Each replace method is the updateIndexes of a kind.
 
 // A portSet maps the id of a port to that of its network.
 type portSet = btree.Map[uint64, uint64]
@@ -24,13 +22,11 @@ type hostIndex struct {
 
 type tenantIndex struct {
 	*Tenant
+	tenantTables
 	networks              btree.Map[string, *networkIndex]
-	ports                 btree.Map[string, *Port]
-	rules                 btree.Map[string, *Rule]
-	tokens                btree.Map[string, *Token]
 	peerings              btree.Map[string, *Peering] // Of either side, by formatPeeringName.
 	initiatedPeeringCount int
-	tableSize             int // Of ports and rules.
+	tableSize             int // Of the records that have an entry.
 	// These are the parts of rules and tableSize that are orphaned. They are 0 outside a transaction.
 	orphanedRuleCount, orphanedTableSize int
 	// revision counts the writes to tokens and peerings, which need not replace Tenant.
@@ -39,9 +35,9 @@ type tenantIndex struct {
 
 type networkIndex struct {
 	*Network
-	tenant    *tenantIndex
-	ports     btree.Map[uint64, *Port]
-	tableSize int // Of ports and rules.
+	tenant *tenantIndex
+	networkTables
+	tableSize int // Of the records that have an entry.
 	// peerRuleCount is the number of rules with a PeerCIDR.
 	peerRuleCount int
 	addresses     addressSet
@@ -69,7 +65,6 @@ func (n *networkIndex) getTenantID() uint64 {
 func getBaseAddress(n *Network) uint64 { return convertToNumber(n.CIDRs[0].Addr()) }
 
 func (s *State) replaceHost(previous, next *Host) {
-	collection.SetOrDelete(&s.hosts, cmp.Or(previous, next).ID, next)
 	if previous == nil {
 		s.hostsByID[next.ID] = &hostIndex{}
 	} else {
@@ -79,11 +74,11 @@ func (s *State) replaceHost(previous, next *Host) {
 	if next == nil {
 		s.hostRemovalCount++
 		delete(s.hostsByID, previous.ID)
-		s.hostsByName.Delete(previous.Name)
+		delete(s.hostsByName, previous.Name)
 		return
 	}
 	s.hostsByID[next.ID].Host = next
-	s.hostsByName.Set(next.Name, next)
+	s.hostsByName[next.Name] = next
 	s.hostsByAddress[next.TunnelAddress] = next
 	collection.AddToCount(s.tunnelMTUCounts, next.TunnelMTU, +1)
 }
@@ -105,12 +100,7 @@ func (s *State) setTenantIndex(tenant *tenantIndex) {
 	s.tenantsByName.Set(tenant.Name, tenant)
 }
 
-func (s *State) storeNetwork(previous, next *Network) {
-	collection.SetOrDelete(&s.networks, cmp.Or(previous, next).ID, next)
-}
-
 func (s *State) replaceNetwork(previous, next *Network) {
-	s.storeNetwork(previous, next)
 	switch {
 	case previous == nil:
 		network := s.networksByID[next.ID] // Set by restoreNetworkIndexes.
@@ -129,29 +119,24 @@ func (s *State) replaceNetwork(previous, next *Network) {
 }
 
 func (s *State) replacePort(previous, next *Port) {
-	port := cmp.Or(previous, next)
-	network := s.networksByID[port.NetworkID]
-	collection.SetOrDelete(&network.ports, port.ID, next)
-	collection.SetOrDelete(&network.tenant.ports, port.Name, next)
-	keepsAddresses := previous != nil && next != nil && previous.MAC == next.MAC && slices.Equal(previous.Addresses, next.Addresses)
-	if previous != nil {
-		s.portCount--
-		if !keepsAddresses {
-			s.indexAddresses(network, previous, (*addressSet).remove, -port.ID)
+	if previous == nil || next == nil || previous.MAC != next.MAC || !slices.Equal(previous.Addresses, next.Addresses) {
+		network := s.networksByID[cmp.Or(previous, next).NetworkID]
+		if previous != nil {
+			s.indexAddresses(network, previous, (*addressSet).remove, -previous.ID)
+		}
+		if next != nil {
+			s.indexAddresses(network, next, (*addressSet).add, next.ID)
 		}
 	}
-	if next != nil {
-		s.portCount++
-		if !keepsAddresses {
-			s.indexAddresses(network, next, (*addressSet).add, port.ID)
-		}
-	}
-	s.indexLocations(previous, next)
 	if previous.ListLocations() != next.ListLocations() {
 		s.logBindings(previous, -1)
 		s.logBindings(next, +1)
 	}
-	s.addTableSize(network, next.GetTableSize()-previous.GetTableSize())
+}
+
+func copyAddressIndexes(destination, source *networkIndex) {
+	destination.addresses.ranges, destination.macs.ranges = *source.addresses.ranges.Copy(), *source.macs.ranges.Copy()
+	destination.macOwnerSums, destination.groups = *source.macOwnerSums.Copy(), *source.groups.Copy()
 }
 
 func (s *State) indexAddresses(network *networkIndex, port *Port, update func(*addressSet, uint64), ownerIncrement uint64) {
@@ -169,7 +154,7 @@ func (s *State) indexAddresses(network *networkIndex, port *Port, update func(*a
 	}
 }
 
-// indexLocations does nothing in a fork or a shard, which have no indexes of hosts.
+// indexLocations does nothing in a shard, which has no indexes of hosts.
 func (s *State) indexLocations(previous, next *Port) {
 	if s.hostsByID == nil || previous.ListLocations() == next.ListLocations() {
 		return
@@ -210,37 +195,41 @@ func (s *State) logBindings(port *Port, increment int32) {
 }
 
 func (s *State) replaceRule(previous, next *Rule) {
-	rule := cmp.Or(previous, next)
-	// A rollback may have replaced the tenant's index before it restores the network of an orphaned rule.
-	collection.SetOrDelete(&s.tenantsByID[s.networksByID[rule.NetworkID].TenantID].rules, rule.Name, next)
 	if previous != nil {
 		network := s.networksByID[previous.NetworkID]
 		network.rules.Delete(previous)
-		s.ruleCount--
 		if previous.PeerCIDR.IsValid() {
 			network.peerRuleCount--
 		}
-		s.addTableSize(network, -previous.GetTableSize())
 		s.removeFromConflictIndex(network, previous)
 	}
 	if next != nil {
 		network := s.networksByID[next.NetworkID]
 		network.rules.Set(next)
-		s.ruleCount++
 		if next.PeerCIDR.IsValid() {
 			network.peerRuleCount++
 		}
-		s.addTableSize(network, next.GetTableSize())
 		s.addToConflictIndex(network, next)
 	}
 }
 
-func (s *State) storePeering(previous, next *Peering) {
-	collection.SetOrDelete(&s.peerings, cmp.Or(previous, next).ID, next)
+func copyRuleIndexes(destination, source *networkIndex) {
+	destination.rules, destination.peerRuleCount = source.rules.Copy(), source.peerRuleCount
+	for bucket := range source.conflictIndexes {
+		collection.SetMapValue(&destination.conflictIndexes, bucket, nil)
+	}
+}
+
+var peeringIndexCopier = indexCopier{
+	copyTenant: func(destination, source *tenantIndex) {
+		destination.peerings, destination.initiatedPeeringCount = *source.peerings.Copy(), source.initiatedPeeringCount
+	},
+	copyNetwork: func(destination, source *networkIndex) {
+		destination.peerings, destination.peers = *source.peerings.Copy(), *source.peers.Copy()
+	},
 }
 
 func (s *State) replacePeering(previous, next *Peering) {
-	s.storePeering(previous, next)
 	if previous != nil {
 		s.indexPeering(previous, nil, -1)
 	}
@@ -285,10 +274,7 @@ func (s *State) indexPeer(network, peer *networkIndex, increment int32) {
 
 func (s *State) replaceToken(previous, next *Token) {
 	token := cmp.Or(previous, next)
-	collection.SetOrDelete(&s.tokens, token.ID, next)
-	collection.SetOrDelete(&s.tokensByName, token.Name, next)
 	if token.TenantID != 0 {
-		collection.SetOrDelete(&s.tenantsByID[token.TenantID].tokens, token.Name, next)
 		s.tenantsByID[token.TenantID].revision++
 	}
 	delete(s.tokensByHash, token.SecretHash)

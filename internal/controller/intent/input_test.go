@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client/apitypes"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func formatRulePut(name, action, fields string) string {
@@ -51,7 +52,7 @@ func TestStoredRuleWithOneBoundReadsWithBoth(t *testing.T) {
 	f.commit(raiseLevel)
 	f.State = reloadState(t, f.State)
 	for name, expected := range map[string][]*int{"high": {new(5432), new(65535)}, "low": {new(0), new(22)}} {
-		rule, err := f.GetRule(f.actor, "acme", name)
+		rule, err := f.getRule(name)
 		require.NoError(t, err)
 		require.Equal(t, expected, []*int{rule.PortMin, rule.PortMax})
 		_, err = f.Apply(&Command{Actor: f.actor, Operations: []apitypes.Operation{newRuleOperation(&rule)}})
@@ -84,7 +85,7 @@ func TestRemoteNetworkNameDisclosesNothingAndMayPrecedeItsPeering(t *testing.T) 
 	require.Equal(t, expected, f.createTenantActor("acme").expectRejection(CodeNotFound, putRule))
 
 	f.commit(putRule, acmeToGlobex+"peering_create")
-	rule, err := f.GetRule(f.actor, "acme", "r")
+	rule, err := f.getRule("r")
 	require.NoError(t, err)
 	require.Equal(t, f.readNetworkID("globex", "web"), rule.RemoteNetwork)
 }
@@ -186,7 +187,7 @@ func TestPreviousHostFollowsMovesAndRecompilesWithItsHost(t *testing.T) {
 	f.pruneSpans(nil)
 	const readdress = "host_update, tunnel_address: 192.0.2.9, former_machine_stopped: true"
 	for _, operation := range []string{readdress, "host_fence", "host_decommission"} {
-		require.Equal(t, []uint64{portID}, f.commit(`name: h2, type: ` + operation).Change.Networks[0].PortIDs, operation)
+		require.Equal(t, []uint64{portID}, f.commit(`name: h2, type: ` + operation).Change.Networks[0].listEntryIDs(flowtable.KindPort), operation)
 	}
 }
 

@@ -2,53 +2,72 @@ package intent
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"norvale.example/fabric/client/apitypes"
-	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// recordKinds lists each kind after the kinds that its records refer to.
-var recordKinds = []kindDescriptor{hostKind, tenantKind, networkKind, portKind, ruleKind, peeringKind, tokenKind}
-
-// A recordKind describes one kind of resource. Writes, their rollback, preconditions, quotas, the deletion of a
-// tenant, snapshots, the history of values and a tenant's policy are derived from it.
+// A recordKind describes one kind of resource. Its storage, writes and their rollback, forks, preconditions, quota, table entries,
+// reads, the deletion of a tenant, snapshots, the history of values and version hashes are derived from it.
+// TestEveryKindIsComplete states which fields require which others.
 type recordKind[R any] struct {
-	name    string
-	section protowire.Number // The kind's field of storedpb.Snapshot.
-	// captureRecords returns the current records. Later writes do not change the sequence.
-	captureRecords func(*State) iter.Seq[*R]
-	// identify requires that the records that the record refers to exist.
+	name  string
+	codec record.Codec[R]
+	// identify may leave tenantID 0 if the record has a network. It requires that the records that the record refers to exist.
 	identify func(*State, *R) recordIdentity
-	replace  func(s *State, previous, next *R)
-	codec    record.Codec[R]
-	// IsConsistent checks the conditions that replace relies on, for a record from a snapshot. One is that the record is new.
-	isConsistent func(*State, *R) bool
+
+	// The tables that hold the records (catalog.go).
+	getTenantTable     func(*tenantIndex) *btree.Map[string, *R]
+	getNetworkTable    func(*networkIndex) *btree.Map[uint64, *R]
+	getSharedTable     func(*sharedTables) *btree.Map[uint64, *R]
+	getSharedNameTable func(*sharedTables) *btree.Map[string, *R]
+	// captureRecords is for a kind without a table. Later writes must not change the sequence.
+	captureRecords func(*State) iter.Seq[*R]
+
+	// entryKind, unless it is 0, is the kind of the record's entry in the segment of its network.
+	entryKind flowtable.Kind
+	// getTableSize bounds the bytes of that entry.
+	getTableSize func(*R) int
+	// getVersionFields returns the fields, or nil, that a transaction of a fork can set to its version.
+	getVersionFields func(*R) [2]*uint64
+	// newView makes the records of a tenant readable.
+	newView func(*recordKind[R]) *ResourceView
+	// getLimit returns the field of a quota that limits the tenant's records. It is defaultLimit if it is 0.
+	getLimit     func(*apitypes.Quota) *int
+	defaultLimit int
 
 	// The remaining fields are optional.
 
-	// markChanged tells the transaction which table entries a write changes, and which hosts it awaits.
-	markChanged func(t *transaction, previous, next *R)
-	// getVersionFields returns the fields, or nil, that a transaction of a fork can set to its version.
-	getVersionFields func(*R) [2]*uint64
-	// updateSharedIndexes is the part of replace that concerns indexes outside the tenant.
+	// countOwned returns the records that count toward the limit, if that is not the length of the tenant's table.
+	countOwned func(*tenantIndex) int
+	// isConsistent checks what the other functions rely on, for a record from a snapshot. Its network and tenant may not exist.
+	isConsistent func(*State, *R) bool
+	// updateIndexes maintains the kind's further indexes inside the tenant, and copyIndexes copies those of a tenant or a network
+	// for a fork. A nil previous inserts and a nil next deletes, so swapping the arguments undoes a call.
+	updateIndexes func(s *State, previous, next *R)
+	copyIndexes   indexCopier
+	// updateSharedIndexes maintains those outside the tenant. For a prepared transaction it runs on the applier.
 	updateSharedIndexes func(s *State, previous, next *R)
-	// listOwned returns the records that the deletion of a tenant deletes before its networks.
-	listOwned   func(*tenantIndex) []*R
-	getUsage    func(*tenantIndex, apitypes.Quota) (count, limit int)
-	addToPolicy func(s *State, viewer Actor, tenant *tenantIndex, policy *apitypes.Policy)
+	// markChanged tells the transaction which other table entries a write changes, and which hosts it awaits.
+	markChanged func(t *transaction, previous, next *R)
+}
+
+// An indexCopier has a function, or nil, for the indexes of a tenant and for those of a network.
+type indexCopier struct {
+	copyTenant  func(destination, source *tenantIndex)
+	copyNetwork func(destination, source *networkIndex)
 }
 
 type recordIdentity struct {
 	id, version uint64
 	tenantID    uint64 // 0 for a resource of the provider.
+	networkID   uint64 // Of the network that contains the record, or 0.
 	name        string
 }
 
@@ -57,15 +76,24 @@ type kindDescriptor interface {
 	getName() string
 	getSectionNumber() protowire.Number
 	newSection() snapshotSection
+	buildView() *ResourceView
+
+	copySharedTables(destination, source *sharedTables)
+	copyTenantTables(destination, source *tenantIndex)
+	copyNetworkTables(destination, source *networkIndex)
+	countTenantRecords(tenant *tenantIndex) int
+	countNetworkRecords(network *networkIndex) int
+	findNetworkID(s *State, tenant *tenantIndex, name string) uint64
+	getQuotaUsage(tenant *tenantIndex) (count, limit int)
+	setDefaultLimit(quota *apitypes.Quota)
+	measureEntry(value any) int
+
 	undoWrite(s *State, previous, next any)
 	installWrite(t *transaction, previous, next any)
-	replaceVersion(record any, previous, next uint64)
-	appendValue(buffer []byte, record any, messages *record.MessageBuffers) []byte
+	replaceVersion(value any, previous, next uint64)
+	appendValue(buffer []byte, value any, messages *record.MessageBuffers) []byte
 	decodeValue(encoded []byte) (any, error)
 	deleteOwned(t *transaction)
-	getQuotaUsage(tenant *tenantIndex) (count, limit int)
-	getTableSize(value any) int
-	extendPolicy(s *State, viewer Actor, tenant *tenantIndex, policy *apitypes.Policy)
 }
 
 // A recordWrite is one element of a transaction's undo log.
@@ -75,12 +103,20 @@ type recordWrite struct {
 	previous, next any
 }
 
-// write substitutes next for previous. A nil previous inserts, and a nil next deletes.
+func (k *recordKind[R]) getName() string { return k.name }
+
+// write substitutes next for previous. A nil previous inserts, and a nil next deletes. Both have the same id and name. A record
+// is deleted only after the records that refer to it.
 func (k *recordKind[R]) write(t *transaction, previous, next *R) {
-	identity := k.identify(t.State, cmp.Or(previous, next))
-	k.replace(t.State, previous, next)
+	before, after := k.replace(t.State, previous, next)
 	t.addWork(workPerWrite, 1)
-	t.writes = append(t.writes, recordWrite{k, identity.id, identity.tenantID, previous, next})
+	t.writes = append(t.writes, recordWrite{k, cmp.Or(before.id, after.id), cmp.Or(before.tenantID, after.tenantID), previous, next})
+	if k.entryKind != 0 && before.networkID != 0 {
+		t.markEntryChanged(before.networkID, k.entryKind, before.id)
+	}
+	if k.entryKind != 0 && after.networkID != 0 && after.networkID != before.networkID {
+		t.markEntryChanged(after.networkID, k.entryKind, after.id)
+	}
 	if k.markChanged != nil {
 		k.markChanged(t, previous, next)
 	}
@@ -94,15 +130,15 @@ func (k *recordKind[R]) undoWrite(s *State, previous, next any) {
 // installWrite completes a write of a prepared transaction.
 func (k *recordKind[R]) installWrite(t *transaction, previous, next any) {
 	k.replaceVersion(next, pendingVersion, t.version)
-	if k.updateSharedIndexes != nil && previous != next {
-		k.updateSharedIndexes(t.State, previous.(*R), next.(*R))
-		t.addWork(workPerSortedItem, 1)
+	if previous != next {
+		k.replaceShared(t.State, previous.(*R), next.(*R))
+		t.addWork(workPerSharedWrite, 1)
 	}
 }
 
 // replaceVersion modifies a record that no reader can reach yet. It ignores nil.
-func (k *recordKind[R]) replaceVersion(record any, previous, next uint64) {
-	typed, _ := record.(*R)
+func (k *recordKind[R]) replaceVersion(value any, previous, next uint64) {
+	typed, _ := value.(*R)
 	if typed == nil || k.getVersionFields == nil {
 		return
 	}
@@ -113,112 +149,72 @@ func (k *recordKind[R]) replaceVersion(record any, previous, next uint64) {
 	}
 }
 
-// checkPreconditions compares the operation's expectations with record, which is nil if it does not exist.
-func (k *recordKind[R]) checkPreconditions(t *transaction, operation *apitypes.Operation, record *R) *Error {
+// checkPreconditions compares the operation's expectations with target, which is nil if it does not exist.
+func (k *recordKind[R]) checkPreconditions(t *transaction, operation *apitypes.Operation, target *R) *Error {
+	if operation.ExpectedID == nil && operation.ExpectedVersion == nil {
+		return nil
+	}
 	identity := recordIdentity{name: getResourceName(operation)}
-	if record != nil {
-		identity = k.identify(t.State, record)
+	if target != nil {
+		identity = k.identify(t.State, target)
 	}
 	return t.checkPreconditions(operation, k.name, identity.name, identity.id, identity.version)
 }
 
 // resolveTarget returns the record that operation.Name selects, if its preconditions hold.
-func (k *recordKind[R]) resolveTarget(t *transaction, operation *apitypes.Operation, byName *btree.Map[string, *R]) (*R, *Error) {
-	record, exists := byName.Get(operation.Name)
-	if !exists {
+func (k *recordKind[R]) resolveTarget(t *transaction, operation *apitypes.Operation) (*R, *Error) {
+	target := k.findByName(t.State, t.tenant, operation.Name)
+	if target == nil {
 		return nil, syntax.NewNotFoundError("name", k.name, operation.Name)
 	}
-	return record, k.checkPreconditions(t, operation, record)
+	return target, k.checkPreconditions(t, operation, target)
 }
 
-func (k *recordKind[R]) deleteTarget(t *transaction, operation *apitypes.Operation, byName *btree.Map[string, *R]) *Error {
-	record, err := k.resolveTarget(t, operation, byName)
+// deleteTarget executes the operation that deletes a record by name.
+func (k *recordKind[R]) deleteTarget(t *transaction, operation *apitypes.Operation) *Error {
+	target, err := k.resolveTarget(t, operation)
 	if err == nil {
-		k.write(t, record, nil)
+		k.write(t, target, nil)
 	}
 	return err
 }
 
-func (k *recordKind[R]) getName() string { return k.name }
-
-func (k *recordKind[R]) getSectionNumber() protowire.Number { return k.section }
-
-// captureOwnedRecords implements captureRecords for a kind that only tenants index.
-func captureOwnedRecords[R any](s *State, getIndex func(*tenantIndex) *btree.Map[string, *R]) iter.Seq[*R] {
-	indexes := make([]*btree.Map[string, *R], 0, len(s.tenantsByID))
-	for tenant := range collection.IterateValues(&s.tenantsByName.Ordered) {
-		indexes = append(indexes, getIndex(tenant).Copy())
-	}
-	return collection.FlattenSequence(slices.Values(indexes), collection.IterateValues)
-}
-
-func (k *recordKind[R]) loadRecord(s *State, record *R) error {
-	if !k.isConsistent(s, record) {
-		return fmt.Errorf("inconsistent %s %+v", k.name, *record)
-	}
-	k.replace(s, nil, record)
-	s.countGroups((*R)(nil), record)
-	return nil
-}
-
-func (k *recordKind[R]) newSection() snapshotSection {
-	return snapshotSection{
-		number: k.section,
-		capture: func(s *State) iter.Seq[record.Message] {
-			records := k.captureRecords(s)
-			return func(yield func(record.Message) bool) {
-				buffers := new(record.MessageBuffers)
-				records(func(record *R) bool { return yield(k.codec.Encode(record, buffers)) })
-			}
-		},
-		load: func(s *State, encoded []byte) error {
-			record, err := k.codec.Decode(encoded)
-			if err != nil {
-				return err
-			}
-			return k.loadRecord(s, record)
-		},
-	}
-}
-
-func (k *recordKind[R]) appendValue(buffer []byte, value any, messages *record.MessageBuffers) []byte {
-	if value.(*R) == nil {
-		return buffer
-	}
-	return record.AppendMessage(buffer, k.codec.Encode(value.(*R), messages))
-}
-
-func (k *recordKind[R]) decodeValue(encoded []byte) (any, error) {
-	if len(encoded) == 0 {
-		return nil, nil
-	}
-	return k.codec.Decode(encoded)
-}
-
+// deleteOwned deletes the records in the table of the current tenant.
 func (k *recordKind[R]) deleteOwned(t *transaction) {
-	if k.listOwned != nil {
-		for _, record := range k.listOwned(t.tenant) {
-			k.write(t, record, nil)
+	if k.getTenantTable != nil {
+		for _, owned := range k.getTenantTable(t.tenant).Values() {
+			k.write(t, owned, nil)
 		}
 	}
 }
 
 func (k *recordKind[R]) getQuotaUsage(tenant *tenantIndex) (count, limit int) {
-	if k.getUsage == nil {
+	if k.getLimit == nil {
 		return 0, 0
 	}
-	return k.getUsage(tenant, tenant.GetEffectiveQuota())
+	limit = cmp.Or(*k.getLimit(&tenant.Quota), k.defaultLimit)
+	if k.countOwned != nil {
+		return k.countOwned(tenant), limit
+	}
+	return k.getTenantTable(tenant).Len(), limit
 }
 
-func (k *recordKind[R]) extendPolicy(s *State, viewer Actor, tenant *tenantIndex, policy *apitypes.Policy) {
-	if k.addToPolicy != nil {
-		k.addToPolicy(s, viewer, tenant, policy)
+func (k *recordKind[R]) setDefaultLimit(quota *apitypes.Quota) {
+	if k.getLimit != nil {
+		*k.getLimit(quota) = cmp.Or(*k.getLimit(quota), k.defaultLimit)
 	}
 }
 
-func (k *recordKind[R]) getTableSize(value any) int {
-	if sized, hasSize := value.(interface{ GetTableSize() int }); hasSize {
-		return sized.GetTableSize()
+func (k *recordKind[R]) measureEntry(value any) int {
+	if k.getTableSize == nil || value.(*R) == nil {
+		return 0
 	}
-	return 0
+	return k.getTableSize(value.(*R))
+}
+
+func (k *recordKind[R]) buildView() *ResourceView {
+	if k.newView == nil {
+		return nil
+	}
+	return k.newView(k)
 }

@@ -29,7 +29,7 @@ type level1Token struct{ keyNamespace, tokenID uint64 }
 func compareKeyNamespaces(a, b level1Token) int { return cmp.Compare(a.keyNamespace, b.keyNamespace) }
 
 func (s *State) listLevel1Tokens() (tokens []level1Token) {
-	for _, token := range s.tokens.Values() {
+	for _, token := range s.getSharedTables().tokens.Values() {
 		if !s.HasLevel(Level2) || token.ID <= s.metadata.LastLevel1ID {
 			actor := Actor{TokenID: token.ID, Role: token.Role, TenantID: token.TenantID}
 			tokens = append(tokens, level1Token{keyNamespace: actor.GetKeyNamespace(), tokenID: token.ID})
@@ -52,7 +52,7 @@ func (s *State) findLevel1Result(actor Actor, key string, bodyHash uint64) (firs
 		if result != nil && result.BodyHash == bodyHash {
 			return result
 		}
-		if result != nil && collection.GetValue(&s.tokens, tokens[index].tokenID) == nil {
+		if result != nil && collection.GetValue(&s.getSharedTables().tokens, tokens[index].tokenID) == nil {
 			first = result
 		}
 	}

@@ -34,18 +34,18 @@ func (s *State) captureFormat1() func(io.Writer) error {
 		}),
 	}}
 	openIntervals, closedIntervals := s.spans.CaptureIntervals()
-	ports := collection.SortLater(portKind.captureRecords(s), func(port *Port) uint64 { return port.ID })
-	rules := collection.SortLater(ruleKind.captureRecords(s), func(rule *Rule) uint64 { return rule.ID })
+	ports := collection.SortLater(portKind.captureAll(s), func(port *Port) uint64 { return port.ID })
+	rules := collection.SortLater(ruleKind.captureAll(s), func(rule *Rule) uint64 { return rule.ID })
 	encodeInterval := func(interval span.Interval) format1SpanInterval { return format1SpanInterval(interval) }
 	sections := []format1Section{
 		func(encoder *gob.Encoder) error { return encoder.Encode(header) },
-		newFormat1Section(recordBatchSize, collection.MapSequence(hostKind.captureRecords(s), encodeFormat1Host)),
-		newFormat1Section(recordBatchSize, collection.MapSequence(tenantKind.captureRecords(s), encodeFormat1Tenant)),
-		newFormat1Section(recordBatchSize, collection.MapSequence(networkKind.captureRecords(s), encodeFormat1Network)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(hostKind.captureAll(s), encodeFormat1Host)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(tenantKind.captureAll(s), encodeFormat1Tenant)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(networkKind.captureAll(s), encodeFormat1Network)),
 		newFormat1Section(recordBatchSize, collection.MapSequence(ports, encodeFormat1Port)),
 		newFormat1Section(recordBatchSize, collection.MapSequence(rules, encodeFormat1Rule)),
-		newFormat1Section(recordBatchSize, collection.MapSequence(peeringKind.captureRecords(s), encodeFormat1Peering)),
-		newFormat1Section(recordBatchSize, collection.MapSequence(tokenKind.captureRecords(s), encodeFormat1Token)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(peeringKind.captureAll(s), encodeFormat1Peering)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(tokenKind.captureAll(s), encodeFormat1Token)),
 		newFormat1Section(recordBatchSize, collection.MapSequence(openIntervals, encodeInterval)),
 		newFormat1Section(recordBatchSize, collection.MapSequence(closedIntervals, encodeInterval)),
 		newFormat1Section(chunkBatchSize, slices.Values(historyChunks)),

@@ -17,9 +17,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/idempotency"
 	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // Release 0.1.0 ran these scenarios to record testdata/level1-trace.txt, which never changes.
@@ -85,13 +87,21 @@ func applyTraceEntry(t *testing.T, trace io.Writer, state *State, tokenID uint64
 	result, err := state.Apply(command)
 	fmt.Fprintln(trace, result.Version, formatTraceError(err))
 	if change := result.Change; change != nil {
-		fmt.Fprintln(trace, change.Networks, change.HostIDs)
+		traceChange(trace, change)
 	}
 }
 
 // formatTraceError returns the Go syntax that err had in the releases.
 func formatTraceError(err error) string {
 	return strings.Replace(fmt.Sprintf("%#v", err), "&syntax.", "&intent.", 1)
+}
+
+// traceChange writes change with the fields that it had in the releases.
+func traceChange(trace io.Writer, change *Change) {
+	fmt.Fprintln(trace, collection.MapSlice(change.Networks, func(c NetworkChange) string {
+		return fmt.Sprintf("{%v %v %v %v %v %v %v}", c.NetworkID, c.Affected, c.listEntryIDs(flowtable.KindPort),
+			c.listEntryIDs(flowtable.KindRule), c.listEntryIDs(flowtable.KindPeer), c.JoinedHostIDs, c.LeftHostIDs)
+	}), change.HostIDs)
 }
 
 // writeWithSortedFields makes the trace depend on the names of stored fields, but not on their order.
@@ -149,7 +159,7 @@ func TestLevel1ResultsAndSnapshotsEqualThoseOfItsRelease(t *testing.T) {
 				operations[operationIndex] = generateTraceOperation(random)
 			}
 			tokenID := SystemActor.TokenID
-			if tokens := state.tokens.Values(); len(tokens) > 0 && random.IntN(2) == 0 {
+			if tokens := state.shared.tokens.Values(); len(tokens) > 0 && random.IntN(2) == 0 {
 				tokenID = tokens[random.IntN(len(tokens))].ID
 			}
 			key := fmt.Sprint(random.IntN(20_000))

@@ -57,7 +57,7 @@ func (l *level2Trace) applyEntry(tokenID uint64, key, body string) any {
 		result, err := l.state.Apply(command)
 		fmt.Fprintln(l.digest, result.Version, formatTraceError(err), l.state.HashChain().GetLastHash())
 		if change := result.Change; change != nil {
-			fmt.Fprintln(l.digest, change.Networks, change.HostIDs)
+			traceChange(l.digest, change)
 		}
 		return result, err
 	})
@@ -77,7 +77,7 @@ func (l *level2Trace) generateTransaction(templates []string) string {
 
 func (l *level2Trace) generateObservation() string {
 	hostID, address := l.random.Uint64N(l.state.metadata.LastID+1), fmt.Sprintf("192.0.2.%d:6081", 1+l.random.IntN(6))
-	if hosts := l.state.hosts.Values(); len(hosts) > 0 && l.random.IntN(2) == 0 {
+	if hosts := l.state.shared.hosts.Values(); len(hosts) > 0 && l.random.IntN(2) == 0 {
 		host := hosts[l.random.IntN(len(hosts))]
 		hostID, address = host.ID, host.TunnelAddress.String()
 	}
@@ -92,7 +92,7 @@ func (l *level2Trace) generateObservation() string {
 
 func (l *level2Trace) applyRandomEntry(index int) {
 	tokenID := SystemActor.TokenID
-	if tokens := l.state.tokens.Values(); len(tokens) > 0 && l.random.IntN(2) == 0 {
+	if tokens := l.state.shared.tokens.Values(); len(tokens) > 0 && l.random.IntN(2) == 0 {
 		tokenID = tokens[l.random.IntN(len(tokens))].ID
 	}
 	switch l.random.IntN(20) {

@@ -44,7 +44,7 @@ func (l level3Trace) convertHeader(header []byte, key string) []byte {
 // applyLevel3Entry applies an entry whose body no earlier level has.
 func (l level3Trace) applyLevel3Entry() {
 	hostID := l.random.Uint64N(l.state.metadata.LastID + 1)
-	if hosts := l.state.hosts.Values(); len(hosts) > 0 && l.random.IntN(4) > 0 {
+	if hosts := l.state.shared.hosts.Values(); len(hosts) > 0 && l.random.IntN(4) > 0 {
 		hostID = hosts[l.random.IntN(len(hosts))].ID
 	}
 	switch l.random.IntN(3) {
@@ -109,7 +109,7 @@ func (l level3Trace) applyCostlyBatches() {
 		`"type":"peering_<create|delete>","tenant":"a","a":"a/m","b":"a/n"`,
 		`"type":"port_regroup","tenant":"a","name":"p<1|2|3>","groups":["<g|h>"]`,
 	}
-	tokenID, refusalCount := l.state.tokens.Values()[0].ID, 0
+	tokenID, refusalCount := l.state.shared.tokens.Values()[0].ID, 0
 	sessionID := l.applyEntry(tokenID, "", `{"session_nonce":"nonce"}`)
 	for sequence := 1; sequence <= 4; sequence++ {
 		transactions := make([]string, 500)

@@ -23,7 +23,7 @@ var raiseOperations = []apitypes.Operation{{Type: apitypes.OperationFeatureLevel
 
 // addLevel4Operation defines an operation that the previous release lacks.
 func addLevel4Operation(t *testing.T) (operation string) {
-	descriptor := operationDescriptors[apitypes.OperationTenantCheck]
+	descriptor := new(*operationDescriptors[apitypes.OperationTenantCheck])
 	descriptor.level = Level4
 	operationDescriptors["tenant_test"] = descriptor
 	t.Cleanup(func() { delete(operationDescriptors, "tenant_test") })

@@ -219,9 +219,9 @@ func TestDecommissioningAnUnregisteredMachineDeletesItsJoinTokens(t *testing.T) 
 		f.addUnregisteredMachine("late")
 		f.addMachineFault(f.getMachineAtPort(7000), ReasonUnregistered)
 		require.NoError(t, f.decommission("host", "192.0.2.1:7000"))
-		require.Equal(t, 2, f.tokens.Len(), "the registered host keeps its token")
+		require.Equal(t, 2, f.shared.tokens.Len(), "the registered host keeps its token")
 		require.NoError(t, f.decommission("late", ""))
-		require.Equal(t, expectedTokenCount, f.tokens.Len())
+		require.Equal(t, expectedTokenCount, f.shared.tokens.Len())
 	}
 }
 

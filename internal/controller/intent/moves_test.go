@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func TestPortRemembersEarlierHosts(t *testing.T) {
@@ -22,7 +23,7 @@ func TestPortRemembersEarlierHosts(t *testing.T) {
 		port := f.findPortRecord("p1")
 		require.Equal(t, []uint64{step.expectedHostID, step.expectedMoveCount}, []uint64{port.EarlierHostIDs[0], port.MoveCount}, step.operation)
 	}
-	require.Equal(t, []uint64{f.readPort("p1").ID}, f.commit(`type: host_fence, name: h2`).Change.Networks[0].PortIDs)
+	require.Equal(t, []uint64{f.readPort("p1").ID}, f.commit(`type: host_fence, name: h2`).Change.Networks[0].listEntryIDs(flowtable.KindPort))
 }
 
 func TestPortRemembersFirstHostAfterFiveMoves(t *testing.T) {

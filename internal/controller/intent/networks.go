@@ -2,11 +2,11 @@ package intent
 
 import (
 	"cmp"
-	"iter"
 	"net/netip"
 
+	"github.com/tidwall/btree"
+
 	"norvale.example/fabric/client/apitypes"
-	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
@@ -14,32 +14,53 @@ import (
 const (
 	maxNetworkPrefixLength = 30 // Leaves one address for a port.
 	minMTU, maxMTU         = 576, 65000
+	defaultMaxNetworkCount = 100
 )
 
 var networkKind = &recordKind[Network]{
-	name:           "network",
-	section:        getSectionNumber("networks"),
-	captureRecords: func(s *State) iter.Seq[*Network] { return collection.IterateValues(s.networks.Copy()) },
+	name:  "network",
+	codec: record.NetworkCodec,
 	identify: func(_ *State, network *Network) recordIdentity {
-		return recordIdentity{network.ID, network.Version, network.TenantID, network.Name}
+		return recordIdentity{id: network.ID, version: network.Version, tenantID: network.TenantID, name: network.Name}
 	},
-	replace: (*State).replaceNetwork,
-	codec:   record.NetworkCodec,
+	getSharedTable:   func(shared *sharedTables) *btree.Map[uint64, *Network] { return &shared.networks },
+	getVersionFields: func(network *Network) [2]*uint64 { return [2]*uint64{&network.Version} },
+	newView:          newNetworkView,
+	getLimit:         func(quota *apitypes.Quota) *int { return &quota.MaxNetworks },
+	defaultLimit:     defaultMaxNetworkCount,
+	countOwned:       func(tenant *tenantIndex) int { return tenant.networks.Len() },
 	isConsistent: func(s *State, network *Network) bool {
-		return s.networksByID[network.ID] == nil && s.tenantsByID[network.TenantID] != nil &&
-			len(network.CIDRs) == 1 && network.CIDRs[0].IsValid() && network.CIDRs[0].Addr().Is4()
+		return s.tenantsByID[network.TenantID] != nil && len(network.CIDRs) == 1 && network.CIDRs[0].IsValid() && network.CIDRs[0].Addr().Is4()
 	},
-	getVersionFields:    func(network *Network) [2]*uint64 { return [2]*uint64{&network.Version} },
-	updateSharedIndexes: (*State).storeNetwork,
-	markChanged: func(t *transaction, previous, next *Network) {
-		t.markNetworkAffected(cmp.Or(previous, next).ID)
-	},
-	getUsage: func(tenant *tenantIndex, quota apitypes.Quota) (int, int) {
-		return tenant.networks.Len(), quota.MaxNetworks
-	},
-	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *apitypes.Policy) {
-		policy.Networks = listAll(&tenant.networks, s.formatNetwork)
-	},
+	updateIndexes: (*State).replaceNetwork,
+	markChanged:   func(t *transaction, previous, next *Network) { t.markNetworkAffected(cmp.Or(previous, next).ID) },
+}
+
+func init() {
+	type t = *transaction
+	defineOperations(networkKind, map[string]operationDescriptor{
+		apitypes.OperationNetworkCreate: {
+			level: Level1, effect: effectCreate, execute: t.createNetwork, validate: validateNetworkCreation, estimateCost: countOwnItems,
+			role: apitypes.RoleTenant, required: fieldTenant | fieldNetwork,
+		},
+		apitypes.OperationNetworkUpdate: {
+			level: Level1, effect: effectUpdate, execute: t.updateNetwork, validate: validateNetworkUpdate, estimateCost: countOwnItems,
+			role: apitypes.RoleTenant, required: fieldTenant | fieldNetwork, optional: fieldUpdateFields,
+		},
+		apitypes.OperationNetworkDelete: {
+			level: Level1, effect: effectDelete, execute: t.deleteNetwork, estimateCost: countDeletedNetworkRecords,
+			role: apitypes.RoleTenant, required: resourceFields,
+		},
+	})
+}
+
+func newNetworkView(kind *recordKind[Network]) *ResourceView {
+	getTable := func(tenant *tenantIndex) *btree.Map[string, *networkIndex] { return &tenant.networks }
+	view := newTableView(kind.name, getTable, nil, (*State).formatNetwork)
+	view.Get = func(s *State, actor Actor, tenant, name string) (any, error) {
+		return s.GetNetwork(actor, tenant, name)
+	}
+	return view
 }
 
 func (t *tenantIndex) resolveNetwork(field, name string) (*networkIndex, *Error) {
@@ -119,14 +140,16 @@ func (t *transaction) deleteNetwork(operation *apitypes.Operation) *Error {
 	if err := t.checkPreconditions(operation, "network", network.Name, network.ID, network.Version); err != nil {
 		return err
 	}
-	if network.ports.Len() > 0 {
-		return syntax.NewError(CodeStateConflict, "name", "network %q still has %d ports", network.Name, network.ports.Len())
+	for _, kind := range recordKinds {
+		if count := kind.countNetworkRecords(network); count > 0 {
+			return syntax.NewError(CodeStateConflict, "name", "network %q still has %d %ss", network.Name, count, kind.getName())
+		}
 	}
 	t.removeNetwork(network)
 	return nil
 }
 
-// removeNetwork deletes a network without ports. Rules of other networks keep its id as their
+// removeNetwork deletes a network whose tables are empty. Rules of other networks keep its id as their
 // RemoteNetworkID and then match nothing; clearing the field would widen them.
 func (t *transaction) removeNetwork(network *networkIndex) {
 	for _, peering := range network.peerings.Values() {

@@ -1,112 +1,85 @@
 package intent
 
 import (
+	"cmp"
+
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
-// An operationDescriptor defines one type of operation.
+// An operationDescriptor defines one type of operation. TestEveryOperationIsComplete states which fields it needs.
 type operationDescriptor struct {
-	level              int // The feature level that introduced it.
-	execute            func(*transaction, *apitypes.Operation) *Error
+	kind               kindDescriptor // Of the resource that it names, or nil if it concerns the cluster.
+	level              int            // The feature level that introduced it.
+	effect             operationEffect
 	role               string // A role that may execute it in addition to administrators.
 	required, optional fieldSet
 	hasNoPreconditions bool // Otherwise preconditionFields are optional.
+	execute            func(*transaction, *apitypes.Operation) *Error
 	// validate, if set, refuses input before the proposal. It may rely on the required fields. Apply never calls it.
-	validate func(*apitypes.Operation) *Error
+	validate     func(*apitypes.Operation) *Error
+	estimateCost costEstimate
 }
 
-var operationDescriptors = func() map[string]operationDescriptor {
-	const tenant = apitypes.RoleTenant
-	type t = *transaction
-	return map[string]operationDescriptor{
-		apitypes.OperationTenantCreate: {
-			level: Level1, execute: t.createTenant, required: fieldTenant, optional: fieldNetworks | fieldQuota | fieldMaxTableBytes,
-			validate: validateTenantCreation,
-		},
-		apitypes.OperationTenantUpdate: {
-			level: Level1, execute: t.updateTenant, required: fieldTenant | fieldQuota, optional: fieldMaxTableBytes | fieldUpdateFields,
-		},
-		apitypes.OperationTenantCheck:  {level: Level1, execute: t.checkTenant, role: tenant, required: fieldTenant},
-		apitypes.OperationTenantDelete: {level: Level1, execute: t.deleteTenant, required: fieldTenant},
+// An operationEffect states what an operation does to the resource that it names.
+type operationEffect int
 
-		apitypes.OperationNetworkCreate: {
-			level: Level1, execute: t.createNetwork, role: tenant, required: fieldTenant | fieldNetwork, validate: validateNetworkCreation,
-		},
-		apitypes.OperationNetworkUpdate: {
-			level: Level1, execute: t.updateNetwork, role: tenant, required: fieldTenant | fieldNetwork, optional: fieldUpdateFields,
-			validate: validateNetworkUpdate,
-		},
-		apitypes.OperationNetworkDelete: {level: Level1, execute: t.deleteNetwork, role: tenant, required: resourceFields},
+const (
+	effectNone operationEffect = iota + 1
+	// effectCreate may allocate one id. It includes an operation that creates or replaces.
+	effectCreate
+	effectUpdate
+	effectDelete
+	// effectRevoke is an update or a deletion of constant cost by which a tenant ends access. Admission never holds it back.
+	effectRevoke
+)
 
-		apitypes.OperationPortCreate: {
-			level: Level1, execute: t.createPort, role: tenant, required: fieldTenant | fieldPort, optional: fieldPortLimits,
-			validate: validatePortCreation,
-		},
-		apitypes.OperationPortDelete: {level: Level1, execute: t.deletePort, role: tenant, required: resourceFields},
-		apitypes.OperationPortRegroup: {
-			level: Level1, execute: editPort(t.regroupPort), role: tenant, required: resourceFields,
-			validate: validateGroupsPresent,
-			optional: fieldGroups,
-		},
-		apitypes.OperationPortUpdate: {
-			level: Level1, execute: editPort(t.updatePort), role: tenant, required: resourceFields,
-			optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldLimits | fieldUpdateFields,
-			validate: validatePortUpdate,
-		},
-		apitypes.OperationPortMove:          {level: Level1, execute: editPort(t.movePort), required: resourceFields | fieldHost},
-		apitypes.OperationPortUnbind:        {level: Level1, execute: editPort(t.movePort), required: resourceFields},
-		apitypes.OperationMigrationBegin:    {level: Level1, execute: editPort(t.beginMigration), required: resourceFields | fieldHost},
-		apitypes.OperationMigrationComplete: {level: Level1, execute: editPort(t.endMigration), required: resourceFields},
-		apitypes.OperationMigrationAbort:    {level: Level1, execute: editPort(t.endMigration), required: resourceFields},
+var (
+	operationDescriptors = map[string]*operationDescriptor{}
+	// unknownOperation stands for every other type.
+	unknownOperation = &operationDescriptor{effect: effectNone, estimateCost: countOwnItems}
+)
 
-		apitypes.OperationRulePut: {
-			level: Level1, execute: t.putRule, role: tenant, required: fieldTenant | fieldRule, validate: validateRule,
-			optional: fieldRemoteNetworkName,
-		},
-		apitypes.OperationRuleDelete: {level: Level1, execute: t.deleteRule, role: tenant, required: resourceFields},
-
-		apitypes.OperationPeeringCreate:  {level: Level1, execute: t.createPeering, role: tenant, required: peeringFields},
-		apitypes.OperationPeeringRequest: {level: Level1, execute: t.requestPeering, role: tenant, required: peeringFields},
-		apitypes.OperationPeeringAccept:  {level: Level1, execute: t.acceptPeering, role: tenant, required: peeringFields},
-		apitypes.OperationPeeringDelete:  {level: Level1, execute: t.deletePeering, role: tenant, required: peeringFields},
-
-		apitypes.OperationHostCreate: {
-			level: Level1, execute: t.createHost, required: fieldName | fieldTunnelAddress, validate: validateTunnel,
-			optional: fieldRack,
-		},
-		apitypes.OperationHostEnroll: {
-			level: Level1, execute: t.enrollHost, role: apitypes.RoleJoin, required: fieldName, hasNoPreconditions: true,
-			validate: validateTunnel,
-			optional: fieldRack | fieldTunnelAddress,
-		},
-		apitypes.OperationHostUpdate: {
-			level: Level1, execute: t.updateHost, required: fieldName, validate: validateTunnel,
-			optional: fieldRack | fieldTunnelAddress | fieldFormerMachineStopped | fieldPrivilegedTunnelPort | fieldTunnelMTU,
-		},
-		apitypes.OperationHostFence:   {level: Level1, execute: t.setHostFence, required: fieldName},
-		apitypes.OperationHostUnfence: {level: Level1, execute: t.setHostFence, required: fieldName},
-		apitypes.OperationHostDecommission: {
-			level: Level1, execute: t.decommissionHost, required: fieldName, optional: fieldTunnelAddress,
-		},
-
-		apitypes.OperationTokenCreate: {
-			level: Level1, execute: t.createToken, required: fieldToken, hasNoPreconditions: true, validate: validateTokenExpiry,
-		},
-		apitypes.OperationTokenDelete: {level: Level1, execute: t.deleteToken, required: fieldName},
-
-		apitypes.OperationFeatureLevelSet: {
-			level: Level1, execute: t.setFeatureLevel, required: fieldFeatureLevel, hasNoPreconditions: true,
-		},
-		apitypes.OperationRestoreConfirm: {
-			level: Level1, execute: t.releaseRestore, optional: fieldDisconnectPorts, hasNoPreconditions: true,
-		},
-		apitypes.OperationRestoreRelease: {
-			level: Level2, execute: t.releaseRestore, optional: fieldDisconnectPorts, hasNoPreconditions: true,
-		},
+// defineOperations adds the operations on kind, by type.
+func defineOperations(kind kindDescriptor, descriptors map[string]operationDescriptor) {
+	for operationType, descriptor := range descriptors {
+		descriptor.kind = kind
+		operationDescriptors[operationType] = &descriptor
 	}
-}()
+}
+
+func init() {
+	describe := func(level int, execute func(*transaction, *apitypes.Operation) *Error, required, optional fieldSet) operationDescriptor {
+		return operationDescriptor{
+			level: level, effect: effectUpdate, execute: execute, estimateCost: countOwnItems,
+			required: required, optional: optional, hasNoPreconditions: true,
+		}
+	}
+	defineOperations(nil, map[string]operationDescriptor{
+		apitypes.OperationFeatureLevelSet: describe(Level1, (*transaction).setFeatureLevel, fieldFeatureLevel, 0),
+		apitypes.OperationRestoreConfirm:  describe(Level1, (*transaction).releaseRestore, 0, fieldDisconnectPorts),
+		apitypes.OperationRestoreRelease:  describe(Level2, (*transaction).releaseRestore, 0, fieldDisconnectPorts),
+	})
+}
+
+func getDescriptor(operation *apitypes.Operation) *operationDescriptor {
+	return cmp.Or(operationDescriptors[operation.Type], unknownOperation)
+}
+
+func (descriptor *operationDescriptor) addsOrRemovesTenant() bool {
+	return descriptor.kind == tenantKind && (descriptor.effect == effectCreate || descriptor.effect == effectDelete)
+}
+
+// IsRevocation reports whether every operation only ends access, at a constant cost.
+func IsRevocation(operations []apitypes.Operation) bool {
+	for index := range operations {
+		if getDescriptor(&operations[index]).effect != effectRevoke {
+			return false
+		}
+	}
+	return true
+}
 
 // checkUse authorizes an operation and checks its set of fields.
 func (descriptor *operationDescriptor) checkUse(actor Actor, operation *apitypes.Operation, featureLevel int) *Error {
@@ -129,8 +102,8 @@ func (descriptor *operationDescriptor) checkUse(actor Actor, operation *apitypes
 
 // executeOperation checks an operation, resolves its tenant and executes it.
 func (t *transaction) executeOperation(operation *apitypes.Operation) *Error {
-	descriptor, exists := operationDescriptors[operation.Type]
-	if !exists || descriptor.level > max(t.FeatureLevel(), Level3) { // An earlier release has logged it as an unknown type.
+	descriptor := operationDescriptors[operation.Type]
+	if descriptor == nil || descriptor.level > max(t.FeatureLevel(), Level3) { // An earlier release has logged it as an unknown type.
 		return syntax.NewError(CodeInvalid, "type", "unknown operation type %.256q", operation.Type)
 	}
 	if err := descriptor.checkUse(t.actor, operation, t.FeatureLevel()); err != nil {
@@ -155,7 +128,7 @@ func (t *transaction) executeOperation(operation *apitypes.Operation) *Error {
 	t.addSummary(t.tenant, history.Summary{OperationType: operation.Type, Name: getResourceName(operation)})
 	switch {
 	case t.tenant == nil:
-	case operation.Type == apitypes.OperationTenantCheck:
+	case descriptor.effect == effectNone:
 		t.notifiedTenantIDs = append(t.notifiedTenantIDs, t.tenant.ID)
 	default:
 		t.writtenTenantIDs = append(t.writtenTenantIDs, t.tenant.ID)
@@ -163,19 +136,4 @@ func (t *transaction) executeOperation(operation *apitypes.Operation) *Error {
 	return nil
 }
 
-func getResourceName(operation *apitypes.Operation) string {
-	switch {
-	case operation.Network != nil:
-		return operation.Network.Name
-	case operation.Port != nil:
-		return operation.Port.Name
-	case operation.Rule != nil:
-		return operation.Rule.Name
-	case operation.Token != nil:
-		return operation.Token.Name
-	case operation.A != "":
-		return formatPeeringName(operation.A, operation.B)
-	default:
-		return operation.Name
-	}
-}
+func getResourceName(operation *apitypes.Operation) string { return describeInput(operation).name }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client/apitypes"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func TestRejectionNamesOperationAndField(t *testing.T) {
@@ -184,7 +185,7 @@ func TestDecommissionNeedsFencedHostWithoutPorts(t *testing.T) {
 	require.Contains(t, f.expectRejection(CodeStateConflict, decommission).Message, "must be fenced")
 	change := f.commit(`type: host_fence, name: h1`).Change
 	require.Equal(t, []uint64{1}, change.HostIDs)
-	require.Equal(t, []uint64{f.readPort("p1").ID}, change.Networks[0].PortIDs)
+	require.Equal(t, []uint64{f.readPort("p1").ID}, change.Networks[0].listEntryIDs(flowtable.KindPort))
 	require.Contains(t, f.expectRejection(CodeStateConflict, decommission).Message, "still has 1 ports")
 
 	moved := f.commit(`type: port_move, tenant: acme, name: p1, host: h2`).Version
@@ -201,7 +202,7 @@ func TestDeletingRemoteNetworkDoesNotWidenRule(t *testing.T) {
 	put := formatRulePut("r", "allow", fmt.Sprint("remote_network: ", remoteID))
 	f.commit(put, `type: network_delete, tenant: acme, name: db`,
 		`type: network_create, tenant: acme, network: {name: db, cidr: 10.0.1.0/29}`)
-	rule, err := f.GetRule(f.actor, "acme", "r")
+	rule, err := f.getRule("r")
 	require.NoError(t, err)
 	require.Equal(t, remoteID, rule.RemoteNetwork)
 	require.NotEqual(t, remoteID, f.readNetworkID("acme", "db"))
@@ -222,7 +223,7 @@ func TestListsArePagedByName(t *testing.T) {
 		{Page{Limit: 3}, "p1p2p3", ""},
 		{Page{Network: "web"}, "p1p3", ""},
 	} {
-		ports, next, err := f.ListPorts(f.actor, "acme", test.page)
+		ports, next, err := listResources[apitypes.Port](f, "acme", test.page)
 		require.NoError(t, err)
 		names := ""
 		for _, port := range ports {

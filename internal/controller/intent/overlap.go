@@ -4,26 +4,24 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 const maxLeafBoxCount = 16
 
-// A matchBox is a rule's match as inclusive ranges: the minimum and the maximum of the destination port,
-// the remote address, the protocol and the remote network id.
-type matchBox [8]uint64
+// A matchBox is a rule's match as inclusive ranges: the minimum and the maximum of each numeric field that a switch
+// matches, and of the remote network id. Rules conflict by the same fields that classify packets.
+type matchBox [2*flowtable.MatchFieldCount + 2]uint64
 
-func newMatchBox(rule *Rule, remote remoteMatch) matchBox {
-	firstAddress, lastAddress := uint64(0), uint64(math.MaxUint32)
-	if remote.addresses.Addr().Is4() {
-		firstAddress = convertToNumber(remote.addresses.Masked().Addr())
-		lastAddress = firstAddress | lastAddress>>remote.addresses.Bits()
+func newMatchBox(rule *Rule, remote remoteMatch) (box matchBox) {
+	entry := rule.ToEntry()
+	entry.RemoteCIDR = remote.addresses
+	for field, bounds := range entry.GetBounds() {
+		box[2*field], box[2*field+1] = bounds.GetRange()
 	}
-	return matchBox{
-		uint64(rule.PortMin), uint64(rule.PortMax),
-		firstAddress, lastAddress,
-		uint64(rule.Protocol), cmp.Or(uint64(rule.Protocol), math.MaxUint64),
-		remote.networkID, cmp.Or(remote.networkID, math.MaxUint64),
-	}
+	box[len(box)-2], box[len(box)-1] = remote.networkID, cmp.Or(remote.networkID, math.MaxUint64)
+	return box
 }
 
 func (b *matchBox) overlaps(other *matchBox) bool {

@@ -28,7 +28,7 @@ func scanForConflict(t *transaction, rule *Rule) (conflicting *Rule) {
 	remote, canMatch := t.getRemoteMatch(rule)
 	t.networksByID[rule.NetworkID].scanBucket(rule.GetOppositeBucket(), func(other *Rule) bool {
 		otherRemote, canOtherMatch := t.getRemoteMatch(other)
-		if canMatch && canOtherMatch && rule.OverlapsTransport(other) && remote.overlaps(otherRemote) {
+		if canMatch && canOtherMatch && overlapsTransport(rule, other) && overlapsRemote(remote, otherRemote) {
 			conflicting = other
 		}
 		return conflicting == nil
@@ -89,4 +89,16 @@ func TestBoxTreeStaysBalancedUnderSortedInsertions(t *testing.T) {
 		require.Same(t, box.rule, search.oldest)
 		require.Less(t, search.stepCount, 200)
 	}
+}
+
+// These two are a reference that does not use the table of match fields.
+
+func overlapsTransport(a, b *Rule) bool {
+	return a.PortMin <= b.PortMax && b.PortMin <= a.PortMax && a.IPVersion == b.IPVersion &&
+		(a.Protocol == 0 || b.Protocol == 0 || a.Protocol == b.Protocol)
+}
+
+func overlapsRemote(a, b remoteMatch) bool {
+	return (a.networkID == 0 || b.networkID == 0 || a.networkID == b.networkID) &&
+		(!a.addresses.IsValid() || !b.addresses.IsValid() || a.addresses.Overlaps(b.addresses))
 }

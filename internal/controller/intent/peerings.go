@@ -2,8 +2,9 @@ package intent
 
 import (
 	"cmp"
-	"iter"
 	"strings"
+
+	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
@@ -11,31 +12,51 @@ import (
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 	"norvale.example/fabric/internal/controller/intent/syntax"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 var peeringKind = &recordKind[Peering]{
-	name:           "peering",
-	section:        getSectionNumber("peerings"),
-	captureRecords: func(s *State) iter.Seq[*Peering] { return collection.IterateValues(s.peerings.Copy()) },
+	name:  "peering",
+	codec: record.PeeringCodec,
 	identify: func(s *State, peering *Peering) recordIdentity {
-		a, _ := s.findPeeringSides(peering)
-		return recordIdentity{peering.ID, peering.Version, a.TenantID, formatPeeringName(peering.A, peering.B)}
+		a, _ := s.findPeeringSides(peering) // It is nil for a peering that a prepared transaction has deleted with its network.
+		return recordIdentity{id: peering.ID, version: peering.Version, tenantID: a.getTenantID(), name: formatPeeringName(peering.A, peering.B)}
 	},
-	replace: (*State).replacePeering,
-	codec:   record.PeeringCodec,
+	getSharedTable:   func(shared *sharedTables) *btree.Map[uint64, *Peering] { return &shared.peerings },
+	getVersionFields: func(peering *Peering) [2]*uint64 { return [2]*uint64{&peering.Version} },
+	newView:          newPeeringView,
+	getLimit:         func(quota *apitypes.Quota) *int { return &quota.MaxPeerings },
+	defaultLimit:     1000,
+	countOwned:       func(tenant *tenantIndex) int { return tenant.initiatedPeeringCount },
 	isConsistent: func(s *State, peering *Peering) bool {
-		return collection.GetValue(&s.peerings, peering.ID) == nil &&
-			s.networksByID[peering.AID] != nil && (s.networksByID[peering.BID] != nil || !peering.Active)
+		return s.networksByID[peering.AID] != nil && (s.networksByID[peering.BID] != nil || !peering.Active)
 	},
-	getVersionFields:    func(peering *Peering) [2]*uint64 { return [2]*uint64{&peering.Version} },
-	updateSharedIndexes: (*State).storePeering,
-	markChanged:         (*transaction).markPeeringChanged,
-	getUsage: func(tenant *tenantIndex, quota apitypes.Quota) (int, int) {
-		return tenant.initiatedPeeringCount, quota.MaxPeerings
-	},
-	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *apitypes.Policy) {
-		policy.Peerings = listAll(&tenant.peerings, s.formatPeering)
-	},
+	updateIndexes: (*State).replacePeering,
+	copyIndexes:   peeringIndexCopier,
+	markChanged:   (*transaction).markPeeringChanged,
+}
+
+func init() {
+	type t = *transaction
+	describe := func(effect operationEffect, execute func(t, *apitypes.Operation) *Error, estimateCost costEstimate) operationDescriptor {
+		return operationDescriptor{
+			level: Level1, effect: effect, execute: execute, estimateCost: estimateCost, role: apitypes.RoleTenant, required: peeringFields,
+		}
+	}
+	defineOperations(peeringKind, map[string]operationDescriptor{
+		apitypes.OperationPeeringCreate:  describe(effectCreate, t.createPeering, countPeeredRecords),
+		apitypes.OperationPeeringRequest: describe(effectCreate, t.requestPeering, countOwnItems),
+		apitypes.OperationPeeringAccept:  describe(effectUpdate, t.acceptPeering, countPeeredRecords),
+		apitypes.OperationPeeringDelete:  describe(effectRevoke, t.deletePeering, countOwnItems),
+	})
+}
+
+// newPeeringView lists the peerings and peering requests in which a tenant is either side. A peering has no name to get it by.
+func newPeeringView(kind *recordKind[Peering]) *ResourceView {
+	getTable := func(tenant *tenantIndex) *btree.Map[string, *Peering] { return &tenant.peerings }
+	view := newTableView(kind.name, getTable, nil, (*State).formatPeering)
+	view.Get = nil
+	return view
 }
 
 // formatPeeringName is unambiguous because names contain no spaces.
@@ -48,8 +69,7 @@ func (t *transaction) markPeeringChanged(previous, next *Peering) {
 	}
 	a, b := t.findPeeringSides(peering)
 	for _, sides := range [][2]*networkIndex{{a, b}, {b, a}} {
-		change := t.markNetworkAffected(sides[0].ID)
-		change.PeerIDs = append(change.PeerIDs, sides[1].ID)
+		t.markEntryChanged(sides[0].ID, flowtable.KindPeer, sides[1].ID)
 		t.writtenTenantIDs = append(t.writtenTenantIDs, sides[0].TenantID)
 	}
 }
@@ -117,7 +137,7 @@ func (t *transaction) resolvePeeringSides(operation *apitypes.Operation) (*peeri
 		incoming: collection.GetValue(&t.tenant.peerings, formatPeeringName(operation.B, operation.A)),
 	}
 	if t.fork != nil && bTenant != t.tenant.Name {
-		sides.b = t.fork.targets.networks[t.fork.targets.byName[requestName{operation.A, operation.B}].id]
+		sides.b = t.fork.targets.networks[t.fork.findTargetID(requestName{operation.A, operation.B})]
 	} else if owner, exists := t.tenantsByName.Get(bTenant); exists {
 		sides.b = collection.GetValue(&owner.networks, bNetwork)
 	}

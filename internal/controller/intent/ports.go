@@ -2,48 +2,71 @@ package intent
 
 import (
 	"cmp"
-	"iter"
 	"net/netip"
 	"slices"
 
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client/apitypes"
-	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 var portKind = &recordKind[Port]{
-	name:    "port",
-	section: getSectionNumber("ports"),
-	captureRecords: func(s *State) iter.Seq[*Port] {
-		return captureOwnedRecords(s, func(tenant *tenantIndex) *btree.Map[string, *Port] { return &tenant.ports })
+	name:  "port",
+	codec: record.PortCodec,
+	identify: func(_ *State, port *Port) recordIdentity {
+		return recordIdentity{id: port.ID, version: port.Version, networkID: port.NetworkID, name: port.Name}
 	},
-	identify: func(s *State, port *Port) recordIdentity {
-		return recordIdentity{port.ID, port.Version, s.networksByID[port.NetworkID].TenantID, port.Name}
-	},
-	replace: (*State).replacePort,
-	codec:   record.PortCodec,
+	getTenantTable:   func(tenant *tenantIndex) *btree.Map[string, *Port] { return &tenant.ports },
+	getNetworkTable:  func(network *networkIndex) *btree.Map[uint64, *Port] { return &network.ports },
+	entryKind:        flowtable.KindPort,
+	getTableSize:     (*Port).GetTableSize,
+	getVersionFields: func(port *Port) [2]*uint64 { return [2]*uint64{&port.Version} },
+	newView:          newView((*State).formatPort),
+	getLimit:         func(quota *apitypes.Quota) *int { return &quota.MaxPorts },
+	defaultLimit:     20_000,
 	isConsistent: func(s *State, port *Port) bool {
 		network := s.networksByID[port.NetworkID]
 		return network != nil && len(port.Addresses) > 0 &&
-			collection.GetValue(&network.ports, port.ID) == nil && collection.GetValue(&network.tenant.ports, port.Name) == nil &&
 			!slices.ContainsFunc(port.Addresses, func(address netip.Addr) bool { return !network.isPortAddress(address) }) &&
-			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return collection.GetValue(&s.hosts, id) == nil })
+			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return hostKind.findByID(s, id) == nil })
 	},
-	getVersionFields:    func(port *Port) [2]*uint64 { return [2]*uint64{&port.Version} },
+	updateIndexes:       (*State).replacePort,
+	copyIndexes:         indexCopier{copyNetwork: copyAddressIndexes},
 	updateSharedIndexes: (*State).indexLocations,
-	markChanged: func(t *transaction, previous, next *Port) {
-		port := cmp.Or(previous, next)
-		t.markPortChanged(port.NetworkID, port.ID)
-		t.markDepartures(previous, next)
-	},
-	listOwned: func(tenant *tenantIndex) []*Port { return tenant.ports.Values() },
-	getUsage:  func(tenant *tenantIndex, quota apitypes.Quota) (int, int) { return tenant.ports.Len(), quota.MaxPorts },
-	addToPolicy: func(s *State, viewer Actor, tenant *tenantIndex, policy *apitypes.Policy) {
-		policy.Ports = listAll(&tenant.ports, func(port *Port) apitypes.Port { return s.formatPort(viewer, port) })
-	},
+	markChanged:         (*transaction).markDepartures,
+}
+
+func init() {
+	type t = *transaction
+	const tenant = apitypes.RoleTenant
+	describeEdit := func(edit func(t, *apitypes.Operation, *Port) *Error, required fieldSet) operationDescriptor {
+		return operationDescriptor{level: Level1, effect: effectUpdate, execute: editPort(edit), estimateCost: countOwnItems, required: required}
+	}
+	defineOperations(portKind, map[string]operationDescriptor{
+		apitypes.OperationPortCreate: {
+			level: Level1, effect: effectCreate, execute: t.createPort, validate: validatePortCreation, estimateCost: countOwnItems,
+			role: tenant, required: fieldTenant | fieldPort,
+		},
+		apitypes.OperationPortDelete: {
+			level: Level1, effect: effectRevoke, execute: portKind.deleteTarget, estimateCost: countOwnItems, role: tenant, required: resourceFields,
+		},
+		apitypes.OperationPortRegroup: {
+			level: Level1, effect: effectUpdate, execute: editPort(t.regroupPort), validate: validateGroupsPresent, estimateCost: countOwnItems,
+			role: tenant, required: resourceFields, optional: fieldGroups,
+		},
+		apitypes.OperationPortUpdate: {
+			level: Level1, effect: effectUpdate, execute: editPort(t.updatePort), validate: validatePortUpdate, estimateCost: countOwnItems,
+			role: tenant, required: resourceFields, optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldLimits | fieldUpdateFields,
+		},
+		apitypes.OperationPortMove:          describeEdit(t.movePort, resourceFields|fieldHost),
+		apitypes.OperationPortUnbind:        describeEdit(t.movePort, resourceFields),
+		apitypes.OperationMigrationBegin:    describeEdit(t.beginMigration, resourceFields|fieldHost),
+		apitypes.OperationMigrationComplete: describeEdit(t.endMigration, resourceFields),
+		apitypes.OperationMigrationAbort:    describeEdit(t.endMigration, resourceFields),
+	})
 }
 
 // markDepartures records the hosts that lose a role in the port's table entry.
@@ -57,8 +80,7 @@ func (t *transaction) markDepartures(previous, next *Port) {
 }
 
 func (t *transaction) markPortChanged(networkID, portID uint64) {
-	change := t.markNetworkAffected(networkID)
-	change.PortIDs = append(change.PortIDs, portID)
+	t.markEntryChanged(networkID, flowtable.KindPort, portID)
 }
 
 // HasTableEntry reports whether the port is in its network's segment. From Level2, a port that no administrator has
@@ -70,7 +92,7 @@ func (s *State) HasTableEntry(port *Port) bool {
 
 // markPortsWithoutEntryChanged schedules the deletion of the entries that only level 1 has.
 func (t *transaction) markPortsWithoutEntryChanged() {
-	t.addWork(workPerStep, t.portCount)
+	t.addWork(workPerStep, portKind.count(t.State))
 	for port := range t.Ports() {
 		if !t.HasTableEntry(port) {
 			t.markPortChanged(port.NetworkID, port.ID)
@@ -80,7 +102,7 @@ func (t *transaction) markPortsWithoutEntryChanged() {
 
 // markPortsWithTunnelMTUChanged schedules the recompilation of the entries whose bindings get a tunnel MTU at Level3.
 func (t *transaction) markPortsWithTunnelMTUChanged() {
-	t.addWork(workPerStep, t.portCount)
+	t.addWork(workPerStep, portKind.count(t.State))
 	for port := range t.Ports() {
 		if slices.ContainsFunc(port.ListHostIDs(), func(hostID uint64) bool { return t.GetHostByID(hostID).TunnelMTU != 0 }) {
 			t.markPortChanged(port.NetworkID, port.ID)
@@ -121,14 +143,10 @@ func (t *transaction) createPort(operation *apitypes.Operation) *Error {
 	return t.checkBinding("port.host", port, 0, hostID)
 }
 
-func (t *transaction) deletePort(operation *apitypes.Operation) *Error {
-	return portKind.deleteTarget(t, operation, &t.tenant.ports)
-}
-
 // editPort returns an operation that lets edit modify a shallow copy of the named port, and stores the copy.
 func editPort(edit func(*transaction, *apitypes.Operation, *Port) *Error) func(*transaction, *apitypes.Operation) *Error {
 	return func(t *transaction, operation *apitypes.Operation) *Error {
-		previous, err := portKind.resolveTarget(t, operation, &t.tenant.ports)
+		previous, err := portKind.resolveTarget(t, operation)
 		if err != nil {
 			return err
 		}

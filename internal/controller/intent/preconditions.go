@@ -2,7 +2,6 @@ package intent
 
 import (
 	"fmt"
-	"strings"
 
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -34,17 +33,13 @@ func newPreconditionError(kind, name, attribute string, actual, expected uint64)
 
 // findPreconditionError returns the mismatch, if any, of an operation whose rejection says that its resource is absent or exists.
 func (t *transaction) findPreconditionError(operation *apitypes.Operation, rejection *Error) *Error {
-	kind, _, _ := strings.Cut(operation.Type, "_")
-	if kind == "migration" {
-		kind = "port"
-	}
 	isPeeringTarget := operation.Type == apitypes.OperationPeeringAccept || operation.Type == apitypes.OperationPeeringDelete
 	switch field := rejection.Field; {
 	case !t.HasLevel(Level3):
 	case rejection.Code == CodeNotFound && field == "tenant":
 		return t.checkPreconditions(operation, "tenant", operation.Tenant, 0, 0)
 	case rejection.Code == CodeNotFound && (field == "name" || field == "network.name" || isPeeringTarget):
-		return t.checkPreconditions(operation, kind, getResourceName(operation), 0, 0)
+		return t.checkPreconditions(operation, getDescriptor(operation).kind.getName(), getResourceName(operation), 0, 0)
 	case rejection.Code == CodeAlreadyExists && field == "tenant":
 		return tenantKind.checkPreconditions(t, operation, t.tenantsByName.Find(operation.Tenant).Tenant)
 	case rejection.Code == CodeAlreadyExists && operation.Type == apitypes.OperationHostCreate:

@@ -22,7 +22,6 @@ const (
 // A preparation is the outcome of a transaction on a fork. It is only a cache: Apply has the same result without it.
 type preparation struct {
 	fork        *State
-	tableGrowth int
 	rejection   *Error
 	transaction *transaction // It awaits publishVersion, unless rejection is set.
 }
@@ -97,18 +96,21 @@ func (s *State) CountRules(actor Actor, tenantName, networkName string) int {
 func (s *State) Prepare(command *Command) *Change {
 	command.preparation = nil
 
-	previousSize := s.getTotalTableSize()
 	t := s.beginTransaction(command)
 	t.version = pendingVersion
 	rejection := t.execute()
 	if s.IsInsufficient() || s.metadata.LastID != t.previousMetadata.LastID {
 		return nil
 	}
-	command.preparation = &preparation{s, s.getTotalTableSize() - previousSize, rejection, t}
+	command.preparation = &preparation{s, rejection, t}
 	if rejection != nil {
 		return nil
 	}
 	t.finishWrites()
+	if s.IsInsufficient() {
+		command.preparation = nil
+		return nil
+	}
 	s.spanLog = s.takeSpanLog()
 	t.preparedSpans = s.prepareSpans()
 	for _, change := range t.networkChanges {
@@ -128,12 +130,7 @@ func (c *Command) GetPreparedRejection() error {
 // IsPreparationOutdated reports whether Apply would have to discard what Prepare has stored in command.
 func (s *State) IsPreparationOutdated(command *Command) bool {
 	p := command.preparation
-	if p == nil {
-		return false
-	}
-	_, err := s.resolveActor(command.Actor)
-	needsHostTableCheck := p.fork.fork.addsBindings && s.getTotalTableSize()+p.tableGrowth > maxHostTableSize
-	return err != nil || needsHostTableCheck || !p.fork.fork.matchesState(s) || !p.fork.matchesTenant(s.tenantsByID[p.fork.fork.tenant.ID])
+	return p != nil && (!p.fork.fork.reads.holdsIn(s) || !p.fork.matchesTenant(s.tenantsByID[p.fork.fork.tenant.ID]))
 }
 
 // takePreparation returns nil unless command has a valid preparation.
@@ -157,9 +154,8 @@ func (t *transaction) moveToState(s *State) {
 	fork.copyForeignRequests(previous)
 	t.indexForeignSides(tenantID, -1)
 	s.setTenantIndex(next)
-	s.portCount += next.ports.Len() - previous.ports.Len()
-	s.ruleCount += next.rules.Len() - previous.rules.Len()
-	s.tableSize += next.tableSize - previous.tableSize
+	s.addCounts(fork, +1)
+	s.addCounts(fork.fork.outside, -1)
 	for network := range collection.IterateValues(&previous.networks) {
 		fork.networksByID[network.ID].inheritConflictIndexes(network)
 		delete(s.networksByID, network.ID)
@@ -177,4 +173,12 @@ func (t *transaction) moveToState(s *State) {
 	}
 	s.spanLog = fork.spanLog // It includes what indexForeignSides has logged.
 	s.setReservedIDs(tenantID, fork.getReservedIDs(tenantID))
+}
+
+// addCounts adds or subtracts the record counts and the table size of other.
+func (s *State) addCounts(other *State, sign int) {
+	s.tableSize += sign * other.tableSize
+	for section, count := range other.recordCounts {
+		s.recordCounts[section] += sign * count
+	}
 }

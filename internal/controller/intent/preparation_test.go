@@ -17,7 +17,7 @@ import (
 // generateLongCommand returns a transaction whose operations name one tenant. Usually all of them are valid.
 func generateLongCommand(t *testing.T, random *rand.Rand, state *State) Command {
 	command := Command{Actor: SystemActor, Time: testTime, IdempotencyKey: fmt.Sprint(random.IntN(20_000))}
-	if tokens := state.tokens.Values(); len(tokens) > 0 && random.IntN(3) == 0 {
+	if tokens := state.shared.tokens.Values(); len(tokens) > 0 && random.IntN(3) == 0 {
 		command.Actor = state.getTokenActor(tokens[random.IntN(len(tokens))])
 	}
 	for range 1 + random.IntN(40) {
@@ -26,7 +26,7 @@ func generateLongCommand(t *testing.T, random *rand.Rand, state *State) Command 
 		if len(command.Operations) > 0 && operation.Tenant != command.Operations[0].Tenant {
 			continue
 		}
-		if networks := state.networks.Values(); operation.Rule != nil && len(networks) > 0 && random.IntN(2) == 0 {
+		if networks := state.shared.networks.Values(); operation.Rule != nil && len(networks) > 0 && random.IntN(2) == 0 {
 			operation.Rule.RemoteNetwork = networks[random.IntN(len(networks))].ID
 			if random.IntN(2) == 0 {
 				operation.RemoteNetworkName = state.networksByID[operation.Rule.RemoteNetwork].getQualifiedName()

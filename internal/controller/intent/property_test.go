@@ -18,13 +18,16 @@ import (
 // dumpState returns every record and index in a form that does not depend on the shape of the B-trees.
 func dumpState(s *State) []any {
 	dump := []any{
-		s.metadata, s.hosts.Values(), s.networks.Values(), s.GetCounts(), s.tableSize, s.peerings.Values(), s.tokens.Values(),
+		s.metadata, s.shared.hosts.Values(), s.shared.networks.Values(), s.GetCounts(), s.tableSize, s.shared.peerings.Values(), s.shared.tokens.Values(),
 		slices.Collect(collection.ConcatenateSequences(s.spans.CaptureIntervals())), s.CopyDepartures(),
 		len(slices.Collect(s.spans.IterateSpans())), len(slices.Collect(s.spans.IterateSpansWithClosedIntervals())),
 		slices.Collect(s.history.AscendWindow(0)), slices.Collect(s.valueHistory.AscendWindow(0)), s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks, s.lastChanges.deletedCounts,
 		s.lastChanges.departures.Values(), s.tunnelMTUCounts, maps.Collect(s.reservedIDs.Scan), s.hashChain.GetLastHash(),
-		s.hostsByName.Ordered.Values(), s.hostsByAddress, s.tenantsByName.Ordered.Keys(), s.spanLog,
-		s.tokensByName.Values(), s.tokensByHash, len(s.hostsByID), len(s.networksByID),
+		s.hostsByName, s.recordCounts, s.hostsByAddress, s.tenantsByName.Ordered.Keys(), s.spanLog,
+		s.shared.tokensByName.Values(), s.tokensByHash, len(s.hostsByID), len(s.networksByID),
+	}
+	for _, kind := range recordKinds {
+		dump = append(dump, kind.(testedKind).dumpTables(s))
 	}
 	for host := range s.Hosts() {
 		index := s.hostsByID[host.ID]

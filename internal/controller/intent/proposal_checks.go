@@ -47,8 +47,8 @@ func checkProposal(actor Actor, operations []apitypes.Operation, featureLevel in
 			return checkRaise(operation, len(operations), featureLevel)
 		}
 		// Apply rejects an operation with the wrong role or fields.
-		descriptor, exists := operationDescriptors[operation.Type]
-		if !exists || descriptor.validate == nil || descriptor.checkUse(actor, operation, featureLevel) != nil {
+		descriptor := getDescriptor(operation)
+		if descriptor.validate == nil || descriptor.checkUse(actor, operation, featureLevel) != nil {
 			return nil
 		}
 		return descriptor.validate(operation)
@@ -59,7 +59,7 @@ func checkOperationLevel(operation *apitypes.Operation, featureLevel int) *Error
 	if featureLevel >= MaxFeatureLevel {
 		return nil
 	}
-	if level := operationDescriptors[operation.Type].level; level > featureLevel {
+	if level := getDescriptor(operation).level; level > featureLevel {
 		return newLevelError("type", operation.Type, level, featureLevel)
 	}
 	for _, field := range fieldDescriptors {

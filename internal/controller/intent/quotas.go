@@ -8,10 +8,39 @@ import (
 
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
+// getEffectiveQuota fills in the defaults, except that of ChangesPerSecond, which the API server configures, and
+// that of MaxTableBytes. Below Level4 it omits those of later kinds, which a client could not write back.
+func (s *State) getEffectiveQuota(tenant *Tenant) apitypes.Quota {
+	quota := tenant.Quota
+	for _, kind := range recordKinds {
+		if s.HasLevel(Level4) || kind.getSectionNumber() <= lastLevel3Section {
+			kind.setDefaultLimit(&quota)
+		}
+	}
+	return quota
+}
+
+func hasLaterLimit(operation *apitypes.Operation) bool {
+	if operation.Quota != nil {
+		for _, limit := range record.ListLaterLimits(operation.Quota) {
+			if limit != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func validateQuota(quota apitypes.Quota) *Error {
+	for name, limit := range record.ListLaterLimits(&quota) {
+		if err := syntax.ValidateRange("quota."+name, limit, 0, math.MaxInt32); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(
 		syntax.ValidateRange("quota.max_networks", quota.MaxNetworks, 0, math.MaxInt32),
 		syntax.ValidateRange("quota.max_ports", quota.MaxPorts, 0, math.MaxInt32),
@@ -114,11 +143,13 @@ func checkPredictedCount[V any](t *transaction, kind kindDescriptor, byName *btr
 // Each takes about 320 bytes, and a fence or a query of the tenant's enforcement visits all of them.
 const deletedNetworkAllowance = 16 << 10
 
+var excessDeletedNetworksKey = readKey{subject: "excess of deleted networks"}
+
+// hasExcessDeletedNetworks can change through a Prune, which does not write the tenant. A fork has the result of its origin.
 func (s *State) hasExcessDeletedNetworks(tenant *Tenant) bool {
-	if s.fork != nil {
-		return s.fork.hasExcessDeletedNetworks
-	}
-	return s.lastChanges.deletedCounts[tenant.ID]-deletedNetworkAllowance > tenant.GetEffectiveQuota().MaxNetworks
+	return observe(s, excessDeletedNetworksKey, func(s *State) bool {
+		return s.lastChanges.deletedCounts[tenant.ID]-deletedNetworkAllowance > cmp.Or(tenant.Quota.MaxNetworks, defaultMaxNetworkCount)
+	})
 }
 
 // checkDeletedNetworks limits the creation of networks, because a deletion revokes access and must stay possible.

@@ -39,20 +39,15 @@ func listPage[V, R any](
 	return items, next, nil
 }
 
-func listAll[V, R any](tree *btree.Map[string, V], format func(V) R) []R {
-	items, _, _ := listPage(tree, Page{}, nil, format)
-	return items
-}
-
 // GetPolicy returns a tenant and all its resources.
 func (s *State) GetPolicy(actor Actor, tenantName string) (apitypes.Policy, error) {
 	tenant, err := s.resolveTenant(actor, tenantName)
 	if err != nil {
 		return apitypes.Policy{}, err
 	}
-	policy := apitypes.Policy{Version: s.GetVisibleVersion(actor)}
-	for _, kind := range recordKinds {
-		kind.extendPolicy(s, actor, tenant, &policy)
+	policy := apitypes.Policy{Version: s.GetVisibleVersion(actor), Tenant: s.formatTenant(tenant)}
+	for _, view := range ResourceViews {
+		view.addToPolicy(s, actor, tenant, &policy)
 	}
 	return policy, nil
 }
@@ -62,8 +57,8 @@ func (s *State) GetHost(actor Actor, name string) (apitypes.Host, error) {
 	if err := checkProviderRead(actor); err != nil {
 		return apitypes.Host{}, err
 	}
-	host, exists := s.hostsByName.Get(name)
-	if !exists {
+	host := s.FindHost(name)
+	if host == nil {
 		return apitypes.Host{}, syntax.NewNotFoundError("", "host", name)
 	}
 	formatted := formatHost(host)
@@ -92,7 +87,7 @@ func (s *State) ListTokens(actor Actor, page Page) ([]apitypes.Token, string, er
 	if actor.Role != apitypes.RoleAdministrator {
 		return nil, "", syntax.NewError(CodeForbidden, "", "role %q may not list tokens", actor.Role)
 	}
-	return listPage(&s.tokensByName, page, nil, s.formatToken)
+	return listPage(&s.getSharedTables().tokensByName, page, nil, s.formatToken)
 }
 
 // GetTenant returns one tenant.
@@ -101,7 +96,7 @@ func (s *State) GetTenant(actor Actor, tenantName string) (apitypes.Tenant, erro
 	if err != nil {
 		return apitypes.Tenant{}, err
 	}
-	return formatTenant(tenant), nil
+	return s.formatTenant(tenant), nil
 }
 
 // ListTenants returns a page of the tenants that actor may read.
@@ -111,12 +106,12 @@ func (s *State) ListTenants(actor Actor, page Page) ([]apitypes.Tenant, string, 
 		if tenant := s.tenantsByID[actor.TenantID]; tenant != nil {
 			visible.Set(tenant.Name, tenant)
 		}
-		return listPage(&visible, page, nil, formatTenant)
+		return listPage(&visible, page, nil, s.formatTenant)
 	}
 	if err := checkProviderRead(actor); err != nil {
 		return nil, "", err
 	}
-	return listPage(&s.tenantsByName.Ordered, page, nil, formatTenant)
+	return listPage(&s.tenantsByName.Ordered, page, nil, s.formatTenant)
 }
 
 // GetNetwork returns one network.
@@ -129,16 +124,7 @@ func (s *State) GetNetwork(actor Actor, tenantName, name string) (apitypes.Netwo
 	if err != nil {
 		return apitypes.Network{}, err
 	}
-	return s.formatNetwork(network), nil
-}
-
-// ListNetworks returns a page of a tenant's networks.
-func (s *State) ListNetworks(actor Actor, tenantName string, page Page) ([]apitypes.Network, string, error) {
-	tenant, err := s.resolveTenant(actor, tenantName)
-	if err != nil {
-		return nil, "", err
-	}
-	return listPage(&tenant.networks, page, nil, s.formatNetwork)
+	return s.formatNetwork(actor, network), nil
 }
 
 // ResolvePort returns the record of a port that actor may read. The caller must hide its hosts from tenants.
@@ -171,46 +157,4 @@ func (s *State) resolveNetworkFilter(actor Actor, tenantName string, page Page) 
 	}
 	network, err := tenant.resolveNetwork("network", page.Network)
 	return tenant, func(networkID uint64) bool { return networkID == network.ID }, err
-}
-
-// ListPorts returns a page of a tenant's ports.
-func (s *State) ListPorts(actor Actor, tenantName string, page Page) ([]apitypes.Port, string, error) {
-	tenant, isSelected, err := s.resolveNetworkFilter(actor, tenantName, page)
-	if err != nil {
-		return nil, "", err
-	}
-	return listPage(&tenant.ports, page,
-		func(port *Port) bool { return isSelected(port.NetworkID) },
-		func(port *Port) apitypes.Port { return s.formatPort(actor, port) })
-}
-
-// GetRule returns one rule.
-func (s *State) GetRule(actor Actor, tenantName, name string) (apitypes.Rule, error) {
-	tenant, err := s.resolveTenant(actor, tenantName)
-	if err != nil {
-		return apitypes.Rule{}, err
-	}
-	rule, exists := tenant.rules.Get(name)
-	if !exists {
-		return apitypes.Rule{}, syntax.NewNotFoundError("", "rule", name)
-	}
-	return s.formatRule(rule), nil
-}
-
-// ListRules returns a page of a tenant's rules.
-func (s *State) ListRules(actor Actor, tenantName string, page Page) ([]apitypes.Rule, string, error) {
-	tenant, isSelected, err := s.resolveNetworkFilter(actor, tenantName, page)
-	if err != nil {
-		return nil, "", err
-	}
-	return listPage(&tenant.rules, page, func(rule *Rule) bool { return isSelected(rule.NetworkID) }, s.formatRule)
-}
-
-// ListPeerings returns a page of the peerings and peering requests in which a tenant is either side.
-func (s *State) ListPeerings(actor Actor, tenantName string, page Page) ([]apitypes.Peering, string, error) {
-	tenant, err := s.resolveTenant(actor, tenantName)
-	if err != nil {
-		return nil, "", err
-	}
-	return listPage(&tenant.peerings, page, nil, s.formatPeering)
 }

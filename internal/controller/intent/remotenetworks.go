@@ -52,7 +52,7 @@ func (t *transaction) findNetworkID(name string) uint64 {
 	owner := t.tenant
 	if tenantName, networkName, isQualified := strings.Cut(name, "/"); isQualified {
 		if t.fork != nil && tenantName != t.tenant.Name {
-			return cmp.Or(t.fork.targets.byName[requestName{b: name}].id, absentNetworkID)
+			return cmp.Or(t.fork.findTargetID(requestName{b: name}), absentNetworkID)
 		}
 		owner, name = t.tenantsByName.Find(tenantName), networkName
 	}

@@ -116,7 +116,7 @@ func (m modelTable) contradicts(operation apitypes.Operation, previous, current 
 		return m.hasOutdatedSegment(current, tenant.ID)
 	case apitypes.OperationRuleDelete:
 		ruleID := collection.GetValue(&tenant.rules, operation.Name).ID
-		return slices.ContainsFunc(slices.Collect(ruleKind.captureRecords(m.State)), func(rule *Rule) bool {
+		return slices.ContainsFunc(slices.Collect(ruleKind.captureAll(m.State)), func(rule *Rule) bool {
 			return rule.ID == ruleID && m.holdsNetwork(rule.NetworkID)
 		})
 	case apitypes.OperationHostFence, apitypes.OperationHostDecommission:

@@ -2,7 +2,6 @@ package intent
 
 import (
 	"cmp"
-	"iter"
 	"math"
 
 	"github.com/tidwall/btree"
@@ -11,6 +10,7 @@ import (
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 var (
@@ -21,42 +21,45 @@ var (
 // GetProtocolNumber returns the IP protocol number of a name that rules accept, or 0 for any other name.
 func GetProtocolNumber(name string) uint8 { return protocolNumbers[name] }
 
+// A network has no table of its rules by id. Its deletion deletes them (network_deletion.go).
 var ruleKind = &recordKind[Rule]{
-	name:    "rule",
-	section: getSectionNumber("rules"),
-	captureRecords: func(s *State) iter.Seq[*Rule] {
-		return captureOwnedRecords(s, func(tenant *tenantIndex) *btree.Map[string, *Rule] { return &tenant.rules })
+	name:  "rule",
+	codec: record.RuleCodec,
+	identify: func(_ *State, rule *Rule) recordIdentity {
+		return recordIdentity{id: rule.ID, version: rule.Version, networkID: rule.NetworkID, name: rule.Name}
 	},
-	identify: func(s *State, rule *Rule) recordIdentity {
-		return recordIdentity{rule.ID, rule.Version, s.networksByID[rule.NetworkID].TenantID, rule.Name}
-	},
-	replace: (*State).replaceRule,
-	codec:   record.RuleCodec,
+	getTenantTable:   func(tenant *tenantIndex) *btree.Map[string, *Rule] { return &tenant.rules },
+	entryKind:        flowtable.KindRule,
+	getTableSize:     (*Rule).GetTableSize,
+	getVersionFields: func(rule *Rule) [2]*uint64 { return [2]*uint64{&rule.Version, &rule.MovedVersion} },
+	newView:          newView((*State).formatRule),
+	getLimit:         func(quota *apitypes.Quota) *int { return &quota.MaxRules },
+	defaultLimit:     10_000,
+	countOwned:       func(tenant *tenantIndex) int { return tenant.rules.Len() - tenant.orphanedRuleCount },
 	isConsistent: func(s *State, rule *Rule) bool {
 		network, groupNetwork := s.networksByID[rule.NetworkID], s.networksByID[rule.GetRemoteGroupNetworkID()]
-		return network != nil && collection.GetValue(&network.tenant.rules, rule.Name) == nil &&
-			(rule.RemoteGroup == "" || groupNetwork == nil || groupNetwork.tenant == network.tenant)
+		return network != nil && (rule.RemoteGroup == "" || groupNetwork == nil || groupNetwork.tenant == network.tenant)
 	},
-	getVersionFields: func(rule *Rule) [2]*uint64 { return [2]*uint64{&rule.Version, &rule.MovedVersion} },
-	markChanged:      (*transaction).markRuleChanged,
-	listOwned:        func(tenant *tenantIndex) []*Rule { return tenant.rules.Values() },
-	getUsage: func(tenant *tenantIndex, quota apitypes.Quota) (int, int) {
-		return tenant.rules.Len() - tenant.orphanedRuleCount, quota.MaxRules
-	},
-	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *apitypes.Policy) {
-		policy.Rules = listAll(&tenant.rules, s.formatRule)
-	},
+	updateIndexes: (*State).replaceRule,
+	copyIndexes:   indexCopier{copyNetwork: copyRuleIndexes},
+	markChanged:   (*transaction).awaitRuleMoves,
 }
 
-// markRuleChanged affects two networks if the rule moves from one to another. A host that lacks an earlier move
-// still has the rule in a former network, so the version awaits the moves too.
-func (t *transaction) markRuleChanged(previous, next *Rule) {
-	for _, rule := range []*Rule{previous, next} {
-		if rule != nil {
-			change := t.markNetworkAffected(rule.NetworkID)
-			change.RuleIDs = append(change.RuleIDs, rule.ID)
-		}
-	}
+func init() {
+	defineOperations(ruleKind, map[string]operationDescriptor{
+		apitypes.OperationRulePut: {
+			level: Level1, effect: effectCreate, execute: (*transaction).putRule, validate: validateRule, estimateCost: countOwnItems,
+			role: apitypes.RoleTenant, required: fieldTenant | fieldRule, optional: fieldRemoteNetworkName,
+		},
+		apitypes.OperationRuleDelete: {
+			level: Level1, effect: effectRevoke, execute: (*transaction).deleteRule, estimateCost: countOwnItems,
+			role: apitypes.RoleTenant, required: resourceFields,
+		},
+	})
+}
+
+// awaitRuleMoves makes the version await the rule's earlier moves, because a host that lacks one still has it in a former network.
+func (t *transaction) awaitRuleMoves(previous, _ *Rule) {
 	if previous != nil {
 		t.awaitTenantVersions(t.getMovedVersionBound(previous))
 	}
@@ -95,7 +98,7 @@ func (t *transaction) putRule(operation *apitypes.Operation) *Error {
 
 func (t *transaction) deleteRule(operation *apitypes.Operation) *Error {
 	t.deleteOrphanedRule(operation.Name)
-	return ruleKind.deleteTarget(t, operation, &t.tenant.rules)
+	return ruleKind.deleteTarget(t, operation)
 }
 
 // parseRule validates the fields that do not depend on the state.

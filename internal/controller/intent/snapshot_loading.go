@@ -20,8 +20,8 @@ var (
 	keyedResultsSectionNumber = getSectionNumber("keyed_results")
 	// networkFieldNumbers holds the field network_id of the sections that are loaded in shards.
 	networkFieldNumbers = map[protowire.Number]protowire.Number{
-		portKind.section: record.GetFieldNumber(new(storedpb.Port), "network_id"),
-		ruleKind.section: record.GetFieldNumber(new(storedpb.Rule), "network_id"),
+		portKind.codec.Section: record.GetFieldNumber(new(storedpb.Port), "network_id"),
+		ruleKind.codec.Section: record.GetFieldNumber(new(storedpb.Rule), "network_id"),
 	}
 )
 
@@ -119,16 +119,14 @@ func (l *snapshotLoader) loadShards() error {
 	var group errgroup.Group
 	var shards [shardCount]*State
 	for index := range shards {
-		shards[index] = &State{tables: l.tables, tenantsByID: l.tenantsByID, networksByID: l.networksByID}
+		shards[index] = &State{shared: l.shared, tenantsByID: l.tenantsByID, networksByID: l.networksByID}
 		group.Go(func() error { return l.shards[index].loadElements(shards[index]) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	for _, shard := range shards {
-		l.portCount += shard.portCount
-		l.ruleCount += shard.ruleCount
-		l.tableSize += shard.tableSize
+		l.addCounts(shard, +1)
 		l.spanLog.bindings = append(l.spanLog.bindings, shard.spanLog.bindings...)
 	}
 	var counter sync.WaitGroup

@@ -36,6 +36,9 @@ var snapshotSections = slices.Concat(
 	},
 )
 
+// lastLevel3Section is the highest field of storedpb.Snapshot that feature level 3 has.
+const lastLevel3Section = 19
+
 // A snapshotSection stores one part of the state in one field of storedpb.Snapshot.
 type snapshotSection struct {
 	number protowire.Number

@@ -6,12 +6,12 @@
 //   - At feature level 1, results and stored formats are those of the release of that level (level1.go).
 //   - A transaction takes the next version or changes no record.
 //   - Records are immutable. A write replaces the record, so a snapshot shares them with the state.
-//   - Indexes are a function of the records and are maintained only by the replace methods, which
+//   - Indexes are a function of the records and are maintained only by recordKind.replace, which
 //     transactions, their rollback and snapshot loading all use. Spans (span_counts.go), groups and the rules of a deleted
 //     network (network_deletion.go) are updated only at commit.
 //   - An operation takes time near-linear in what it changes, and every step is counted (work.go).
 //   - All kinds of record draw their ids from one counter, and a committed id is never reused (ids.go).
-//   - A transaction has the same result whether or not it was prepared on a fork (fork.go, preparation.go).
+//   - A transaction has the same result whether or not it was prepared on a fork (preparation.go, read_set.go).
 //
 // A State is not safe for concurrent use. Apply, DryRun, Snapshot and AdvanceForRestore need exclusive
 // access; all other methods may run concurrently with each other. Every error from a State is an *Error.
@@ -41,14 +41,6 @@ const (
 	valueArchiveSize = 0
 )
 
-// tables holds records by id. Ports and rules are only in the indexes of their tenant.
-type tables struct {
-	hosts    btree.Map[uint64, *Host]
-	networks btree.Map[uint64, *Network]
-	peerings btree.Map[uint64, *Peering]
-	tokens   btree.Map[uint64, *Token]
-}
-
 // metadata holds the replicated values that are not records.
 type metadata struct {
 	Version      uint64
@@ -65,7 +57,7 @@ type metadata struct {
 
 // A State is the desired state at one version.
 type State struct {
-	tables
+	shared       *sharedTables // nil in a fork.
 	metadata     metadata
 	spans        span.Set
 	lastChanges  lastChanges
@@ -82,22 +74,21 @@ type State struct {
 	fork      *forkContext // nil unless the state is a fork.
 	forkMutex sync.Mutex
 
-	hostsByID            map[uint64]*hostIndex
-	hostsByName          collection.NameIndex[Host]
-	hostsByAddress       map[netip.AddrPort]*Host
-	hostRemovalCount     int              // It differs between replicas, so it only tells that a host may have been removed.
-	tunnelMTUCounts      map[uint16]int32 // Of hosts.
-	tenantsByID          map[uint64]*tenantIndex
-	tenantsByName        collection.NameIndex[tenantIndex]
-	networksByID         map[uint64]*networkIndex
-	formerPorts          map[uint64]*portSet // By Port.ListFormerHostIDs.
-	tokensByName         btree.Map[string, *Token]
-	tokensByHash         map[string]*Token
-	tableSize            int // Of all ports and rules.
-	portCount, ruleCount int
-	messageBuffers       *record.MessageBuffers
-	reusedTransaction    *transaction
-	spanLog              spanLog // Empty outside a transaction.
+	hostsByID         map[uint64]*hostIndex
+	hostsByName       map[string]*Host // A search in a large tree of strings misses the CPU cache at every comparison.
+	hostsByAddress    map[netip.AddrPort]*Host
+	hostRemovalCount  int              // It differs between replicas, so it only tells that a host may have been removed.
+	tunnelMTUCounts   map[uint16]int32 // Of hosts.
+	tenantsByID       map[uint64]*tenantIndex
+	tenantsByName     collection.NameIndex[tenantIndex]
+	networksByID      map[uint64]*networkIndex
+	formerPorts       map[uint64]*portSet // By Port.ListFormerHostIDs.
+	tokensByHash      map[string]*Token
+	tableSize         int // Of all records.
+	recordCounts      recordCounts
+	messageBuffers    *record.MessageBuffers
+	reusedTransaction *transaction
+	spanLog           spanLog // Empty outside a transaction.
 }
 
 // NewState returns the empty state of a new cluster, which starts at the top feature level.
@@ -106,6 +97,8 @@ func NewState() *State { return NewStateAtLevel(MaxFeatureLevel) }
 // NewStateAtLevel returns the empty state at version 0.
 func NewStateAtLevel(featureLevel int) *State {
 	return &State{
+		shared:          new(sharedTables),
+		hostsByName:     map[string]*Host{},
 		metadata:        metadata{FeatureLevel: featureLevel},
 		spans:           span.NewSet(),
 		lastChanges:     newLastChanges(),
@@ -141,8 +134,8 @@ type Counts struct {
 // GetCounts returns the number of records of each kind.
 func (s *State) GetCounts() Counts {
 	return Counts{
-		Hosts: s.hosts.Len(), Tenants: len(s.tenantsByID), Networks: s.networks.Len(),
-		Ports: s.portCount, Rules: s.ruleCount, Peerings: s.peerings.Len(),
+		Hosts: hostKind.count(s), Tenants: tenantKind.count(s), Networks: networkKind.count(s),
+		Ports: portKind.count(s), Rules: ruleKind.count(s), Peerings: peeringKind.count(s),
 	}
 }
 
@@ -151,8 +144,8 @@ func (s *State) GetHostByID(id uint64) *Host {
 	if host := s.hostsByID[id]; host != nil {
 		return host.Host
 	}
-	if host := collection.GetValue(&s.hosts, id); host != nil {
-		return s.fork.observeHost(host.Name, host)
+	if s.fork != nil {
+		return hostKind.findByID(s, id)
 	}
 	return nil
 }
@@ -171,7 +164,7 @@ func (s *State) GetNetworkByID(id uint64) *Network {
 		return network.Network
 	}
 	if s.fork != nil {
-		return s.fork.observeNetwork(id)
+		return s.observeNetwork(id)
 	}
 	return nil
 }
@@ -187,9 +180,9 @@ func (s *State) FindPort(networkID, portID uint64) *Port {
 // FindHost returns the host with the given name, or nil.
 func (s *State) FindHost(name string) *Host {
 	if s.fork != nil {
-		return s.fork.observeHost(name, collection.GetValue(&s.hostsByName.Ordered, name))
+		return hostKind.findByName(s, nil, name)
 	}
-	return s.hostsByName.Find(name)
+	return s.hostsByName[name]
 }
 
 // FindHostByAddress returns the host that is registered at tunnelAddress, or nil.
@@ -198,10 +191,12 @@ func (s *State) FindHostByAddress(tunnelAddress netip.AddrPort) *Host {
 }
 
 // Hosts iterates over all hosts in id order.
-func (s *State) Hosts() iter.Seq[*Host] { return collection.IterateValues(&s.hosts) }
+func (s *State) Hosts() iter.Seq[*Host] { return collection.IterateValues(&s.getSharedTables().hosts) }
 
 // Networks iterates over all networks in id order.
-func (s *State) Networks() iter.Seq[*Network] { return collection.IterateValues(&s.networks) }
+func (s *State) Networks() iter.Seq[*Network] {
+	return collection.IterateValues(&s.getSharedTables().networks)
+}
 
 // NetworkIDs iterates, in no particular order, over the ids of all networks, or of the tenant's if s is a fork.
 func (s *State) NetworkIDs() iter.Seq[uint64] { return maps.Keys(s.networksByID) }
@@ -209,11 +204,6 @@ func (s *State) NetworkIDs() iter.Seq[uint64] { return maps.Keys(s.networksByID)
 // Ports iterates over all ports, ordered by the names of their tenants and by their own.
 func (s *State) Ports() iter.Seq[*Port] {
 	return collection.FlattenSequence(collection.IterateValues(&s.tenantsByName.Ordered), func(t *tenantIndex) iter.Seq[*Port] { return collection.IterateValues(&t.ports) })
-}
-
-// NetworkPorts iterates, in id order, over the ports of a network that exists.
-func (s *State) NetworkPorts(networkID uint64) iter.Seq[*Port] {
-	return collection.IterateValues(&s.networksByID[networkID].ports)
 }
 
 // NetworkRules iterates over the rules of a network that exists.

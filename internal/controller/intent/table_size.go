@@ -21,10 +21,13 @@ func (n *networkIndex) getSegmentSize() int {
 	return record.NetworkEntrySize + record.PeerEntrySize*n.peers.Len() + n.tableSize
 }
 
-func (s *State) addTableSize(network *networkIndex, increment int) {
-	network.tableSize += increment
-	s.tenantsByID[network.TenantID].tableSize += increment
-	s.tableSize += increment
+// addTableSize ignores a nil network.
+func (s *State) addTableSize(tenant *tenantIndex, network *networkIndex, increment int) {
+	if network != nil {
+		network.tableSize += increment
+		tenant.tableSize += increment
+		s.tableSize += increment
+	}
 }
 
 func (t *tenantIndex) getTableUsage() (size, limit int) {
@@ -44,13 +47,18 @@ func (t *transaction) checkTableQuota(previousSize int) *Error {
 
 // getTotalTableSize returns the size of a table with every segment.
 func (s *State) getTotalTableSize() int {
-	return s.tableSize + record.NetworkEntrySize*s.networks.Len() + 2*record.PeerEntrySize*s.peerings.Len()
+	return s.tableSize + record.NetworkEntrySize*s.recordCounts[record.NetworkCodec.Section] +
+		2*record.PeerEntrySize*s.recordCounts[record.PeeringCodec.Section]
 }
 
 // checkHostTableSizes rejects a transaction that adds a port to a host whose table would exceed maxHostTableSize.
 func (t *transaction) checkHostTableSizes() *Error {
-	if t.fork != nil {
-		t.fork.addsBindings = slices.ContainsFunc(t.spanLog.bindings, func(change span.CountChange) bool { return change.Increment > 0 })
+	if t.fork != nil && slices.ContainsFunc(t.spanLog.bindings, func(change span.CountChange) bool { return change.Increment > 0 }) {
+
+		growth := t.getTotalTableSize() - t.fork.outside.getTotalTableSize()
+		t.fork.requireAtApply(readKey{subject: "size of all tables"}, func(s *State) bool {
+			return s.getTotalTableSize()+growth <= maxHostTableSize
+		})
 	}
 	if t.getTotalTableSize() <= maxHostTableSize || !t.HasLevel(Level2) {
 		return nil

@@ -94,6 +94,6 @@ func TestTableSizesBoundTheLargestEntries(t *testing.T) {
 		require.LessOrEqual(t, len(entry), size, entry.Key())
 	}
 	port.Groups = slices.Repeat([]string{name[:syntax.MaxGroupListSize/syntax.MaxGroupCount]}, syntax.MaxGroupCount)
-	quota := new(Tenant).GetEffectiveQuota()
+	quota := NewState().getEffectiveQuota(new(Tenant))
 	require.Less(t, quota.MaxPorts*port.GetTableSize()+quota.MaxRules*rule.GetTableSize(), defaultMaxTableSize)
 }

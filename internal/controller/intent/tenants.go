@@ -13,8 +13,11 @@ import (
 )
 
 var tenantKind = &recordKind[Tenant]{
-	name:    "tenant",
-	section: getSectionNumber("tenants"),
+	name:  "tenant",
+	codec: record.TenantCodec,
+	identify: func(_ *State, tenant *Tenant) recordIdentity {
+		return recordIdentity{id: tenant.ID, version: tenant.Version, tenantID: tenant.ID, name: tenant.Name}
+	},
 	captureRecords: func(s *State) iter.Seq[*Tenant] {
 		tenants := collection.MapSlice(s.tenantsByName.Ordered.Values(), func(tenant *tenantIndex) *Tenant { return tenant.Tenant })
 		return collection.SortLater(slices.Values(tenants), func(tenant *Tenant) uint64 { return tenant.ID })
@@ -22,14 +25,27 @@ var tenantKind = &recordKind[Tenant]{
 	isConsistent: func(s *State, tenant *Tenant) bool {
 		return s.tenantsByID[tenant.ID] == nil && s.tenantsByName.Find(tenant.Name) == nil
 	},
-	identify: func(_ *State, tenant *Tenant) recordIdentity {
-		return recordIdentity{tenant.ID, tenant.Version, tenant.ID, tenant.Name}
-	},
-	replace: (*State).replaceTenant,
-	codec:   record.TenantCodec,
-	addToPolicy: func(_ *State, _ Actor, tenant *tenantIndex, policy *apitypes.Policy) {
-		policy.Tenant = formatTenant(tenant)
-	},
+	updateIndexes: (*State).replaceTenant,
+}
+
+func init() {
+	type t = *transaction
+	defineOperations(tenantKind, map[string]operationDescriptor{
+		apitypes.OperationTenantCreate: {
+			level: Level1, effect: effectCreate, execute: t.createTenant, validate: validateTenantCreation, estimateCost: countOwnItems,
+			required: fieldTenant, optional: fieldNetworks | fieldQuota,
+		},
+		apitypes.OperationTenantUpdate: {
+			level: Level1, effect: effectUpdate, execute: t.updateTenant, estimateCost: countOwnItems,
+			required: fieldTenant | fieldQuota, optional: fieldUpdateFields,
+		},
+		apitypes.OperationTenantCheck: {
+			level: Level1, effect: effectNone, execute: t.checkTenant, estimateCost: countOwnItems, role: apitypes.RoleTenant, required: fieldTenant,
+		},
+		apitypes.OperationTenantDelete: {
+			level: Level1, effect: effectDelete, execute: t.deleteTenant, estimateCost: countTenantRecords, required: fieldTenant,
+		},
+	})
 }
 
 func (t *transaction) createTenant(operation *apitypes.Operation) *Error {

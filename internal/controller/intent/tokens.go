@@ -4,29 +4,38 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
-	"iter"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"norvale.example/fabric/client/apitypes"
-	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 var tokenKind = &recordKind[Token]{
-	name:           "token",
-	section:        getSectionNumber("tokens"),
-	captureRecords: func(s *State) iter.Seq[*Token] { return collection.IterateValues(s.tokens.Copy()) },
+	name:  "token",
+	codec: record.TokenCodec,
 	identify: func(_ *State, token *Token) recordIdentity {
-		return recordIdentity{token.ID, token.Version, token.TenantID, token.Name}
+		return recordIdentity{id: token.ID, version: token.Version, tenantID: token.TenantID, name: token.Name}
 	},
-	replace: (*State).replaceToken,
-	codec:   record.TokenCodec,
-	isConsistent: func(s *State, token *Token) bool {
-		return collection.GetValue(&s.tokens, token.ID) == nil &&
-			(s.tenantsByID[token.TenantID] != nil || (token.TenantID == 0 && token.Role != apitypes.RoleTenant))
-	},
-	listOwned: func(tenant *tenantIndex) []*Token { return tenant.tokens.Values() },
+	getTenantTable:      func(tenant *tenantIndex) *btree.Map[string, *Token] { return &tenant.tokens },
+	getSharedTable:      func(shared *sharedTables) *btree.Map[uint64, *Token] { return &shared.tokens },
+	getSharedNameTable:  func(shared *sharedTables) *btree.Map[string, *Token] { return &shared.tokensByName },
+	isConsistent:        func(_ *State, token *Token) bool { return token.TenantID != 0 || token.Role != apitypes.RoleTenant },
+	updateSharedIndexes: (*State).replaceToken,
+}
+
+func init() {
+	defineOperations(tokenKind, map[string]operationDescriptor{
+		apitypes.OperationTokenCreate: {
+			level: Level1, effect: effectCreate, execute: (*transaction).createToken, validate: validateTokenExpiry, estimateCost: countOwnItems,
+			required: fieldToken, hasNoPreconditions: true,
+		},
+		apitypes.OperationTokenDelete: {
+			level: Level1, effect: effectDelete, execute: (*transaction).deleteToken, estimateCost: countOwnItems, required: fieldName,
+		},
+	})
 }
 
 func (t *transaction) createToken(operation *apitypes.Operation) *Error {
@@ -54,7 +63,7 @@ func (t *transaction) createToken(operation *apitypes.Operation) *Error {
 		}
 		token.TenantID = tenant.ID
 	}
-	if _, exists := t.tokensByName.Get(token.Name); exists {
+	if _, exists := t.getSharedTables().tokensByName.Get(token.Name); exists {
 		return syntax.NewAlreadyExistsError("token.name", "token", token.Name)
 	}
 	if other := t.tokensByHash[token.SecretHash]; other != nil {
@@ -79,12 +88,12 @@ func validateTokenRole(token *apitypes.Token) *Error {
 }
 
 func (t *transaction) deleteToken(operation *apitypes.Operation) *Error {
-	token, err := tokenKind.resolveTarget(t, operation, &t.tokensByName)
+	token, err := tokenKind.resolveTarget(t, operation)
 	if err != nil {
 		return err
 	}
 	tokenKind.write(t, token, nil)
-	if token.IsPermanentAdministrator() && !slices.ContainsFunc(t.tokens.Values(), (*Token).IsPermanentAdministrator) {
+	if token.IsPermanentAdministrator() && !slices.ContainsFunc(t.getSharedTables().tokens.Values(), (*Token).IsPermanentAdministrator) {
 		return syntax.NewError(CodeStateConflict, "name",
 			"token %q is the last administrator token without an expiry: create another first", token.Name)
 	}

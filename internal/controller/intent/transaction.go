@@ -3,6 +3,7 @@ package intent
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/history"
@@ -10,6 +11,7 @@ import (
 	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 	"norvale.example/fabric/internal/controller/intent/syntax"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // MaxOperationCount is the largest number of operations in one transaction.
@@ -38,15 +40,27 @@ func (c *Change) FindRule(id uint64) *Rule {
 	return c.Rules[index]
 }
 
-// A NetworkChange lists the records of one network that a version created, updated or deleted, and the net
-// change of the network's span.
+// A NetworkChange is the effect of a version on the segment and the span of one network.
 type NetworkChange struct {
 	NetworkID uint64
 	// Affected is false if only the span changed, through a port in a peered network. Then the version does not
 	// affect the hosts that stay in the span.
-	Affected                   bool
-	PortIDs, RuleIDs, PeerIDs  []uint64
+	Affected bool
+	// Entries lists, by kind and id, the entries of the segment that may have changed, apart from that of the network.
+	Entries                    []flowtable.Key
 	JoinedHostIDs, LeftHostIDs []uint64
+}
+
+// selectEntries requires that the entries are sorted.
+func (c *NetworkChange) selectEntries(kind flowtable.Kind) []flowtable.Key {
+	start := sort.Search(len(c.Entries), func(index int) bool { return c.Entries[index].Kind >= kind })
+	return c.Entries[start:sort.Search(len(c.Entries), func(index int) bool { return c.Entries[index].Kind > kind })]
+}
+
+// sortEntries sorts keys in place, and removes duplicates.
+func sortEntries(keys []flowtable.Key) []flowtable.Key {
+	slices.SortFunc(keys, func(a, b flowtable.Key) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.ID, b.ID)) })
+	return slices.Compact(keys)
 }
 
 // A transaction writes records directly into the state and keeps an undo log. Versions of tenants, span
@@ -88,7 +102,7 @@ type transaction struct {
 	// The results of finishWrites.
 	change        *Change
 	encodedValues []byte
-	addressHash   uint64
+	recordHash    uint64
 
 	preparedSpans *preparedSpans // Nil unless a fork has executed the transaction.
 
@@ -218,6 +232,12 @@ func (t *transaction) markNetworkAffected(networkID uint64) *NetworkChange {
 	return change
 }
 
+// markEntryChanged schedules the compilation or the deletion of an entry.
+func (t *transaction) markEntryChanged(networkID uint64, kind flowtable.Kind, id uint64) {
+	change := t.markNetworkAffected(networkID)
+	change.Entries = append(change.Entries, flowtable.Key{Kind: kind, ID: id})
+}
+
 func (t *transaction) addSummary(tenant *tenantIndex, summary history.Summary) {
 	if tenant != nil {
 		summary.TenantID, summary.TenantName = tenant.ID, tenant.Name
@@ -248,12 +268,12 @@ func (t *transaction) finishWrites() {
 	}
 	for index := range t.networkChanges {
 		change := &t.networkChanges[index]
-		change.PortIDs, change.RuleIDs, change.PeerIDs = collection.SortUnique(change.PortIDs), collection.SortUnique(change.RuleIDs), collection.SortUnique(change.PeerIDs)
-		t.addWork(workPerEntry, 1+len(change.PortIDs)+len(change.RuleIDs)+len(change.PeerIDs))
+		change.Entries = sortEntries(change.Entries)
+		t.addWork(workPerEntry, 1+len(change.Entries))
 	}
 	if t.HasLevel(Level2) {
 		t.encodedValues = record.AppendMessage(t.buffers.encodedValues[:0], t.encodeValues())
-		t.addressHash = t.hashAddresses()
+		t.recordHash = t.hashRecords()
 		t.buffers.entry = history.EntryBuilder{}
 		t.buffers.entry.AddSummaries(t.summaries)
 	}

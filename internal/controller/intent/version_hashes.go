@@ -8,6 +8,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent/hashchain"
 	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // appendVersionHash adds the version that the transaction has just committed to the hash chain.
@@ -20,7 +21,7 @@ func (t *transaction) appendVersionHash() {
 	input := binary.BigEndian.AppendUint64(buffer[:0], uint64(t.hashChain.GetLastHash()))
 	input = appendHashedEntry(input, t.command)
 	input = appendHashedResults(input, t.State, t.change)
-	t.hashChain.Append(t.version, binary.BigEndian.AppendUint64(input, t.addressHash))
+	t.hashChain.Append(t.version, binary.BigEndian.AppendUint64(input, t.recordHash))
 }
 
 // The hashed bytes are a format that replicas of different builds must agree on. They consist of logged bytes
@@ -43,15 +44,29 @@ func appendHashedResults(input []byte, state *State, change *Change) []byte {
 	input = slices.Grow(input, hostCount*binary.MaxVarintLen16)
 	for _, network := range change.Networks {
 		input = binary.AppendUvarint(input, network.NetworkID)
-		for _, ids := range [...][]uint64{network.PortIDs, network.RuleIDs, network.PeerIDs, network.JoinedHostIDs, network.LeftHostIDs} {
-			input = record.AppendNumbers(input, ids)
+		for _, kind := range [...]flowtable.Kind{flowtable.KindPort, flowtable.KindRule, flowtable.KindPeer} {
+			keys := network.selectEntries(kind)
+			input = binary.AppendUvarint(input, uint64(len(keys)))
+			for _, key := range keys {
+				input = binary.AppendUvarint(input, key.ID)
+			}
+		}
+		input = record.AppendNumbers(record.AppendNumbers(input, network.JoinedHostIDs), network.LeftHostIDs)
+		for _, key := range network.Entries {
+			if key.Kind > flowtable.KindRule { // From Level4.
+				input = binary.AppendUvarint(append(input, byte(key.Kind)), key.ID)
+			}
 		}
 	}
 	return input
 }
 
-// hashAddresses covers the MAC and IP addresses of the written ports. It requires mergeWrites.
-func (t *transaction) hashAddresses() uint64 {
+// hashRecords covers the old and new values of the written records, and below Level4 only the addresses of ports.
+// It requires mergeWrites and encodedValues.
+func (t *transaction) hashRecords() uint64 {
+	if t.HasLevel(Level4) {
+		return xxh3.Hash(t.encodedValues)
+	}
 	input := make([]byte, 0, 64)
 	for _, write := range t.writes {
 		if port, _ := write.next.(*Port); port != nil {

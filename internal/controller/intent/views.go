@@ -19,16 +19,16 @@ func formatHost(host *Host) apitypes.Host {
 	}
 }
 
-func formatTenant(tenant *tenantIndex) apitypes.Tenant {
+func (s *State) formatTenant(tenant *tenantIndex) apitypes.Tenant {
 	return apitypes.Tenant{
-		ID: tenant.ID, Version: tenant.Version, Name: tenant.Name, Quota: tenant.GetEffectiveQuota(),
+		ID: tenant.ID, Version: tenant.Version, Name: tenant.Name, Quota: s.getEffectiveQuota(tenant.Tenant),
 		NetworkCount: tenant.networks.Len(), PortCount: tenant.ports.Len(), RuleCount: tenant.rules.Len(),
 		TableBytes:   tenant.tableSize,
 		PeeringCount: tenant.initiatedPeeringCount,
 	}
 }
 
-func (s *State) formatNetwork(network *networkIndex) apitypes.Network {
+func (s *State) formatNetwork(_ Actor, network *networkIndex) apitypes.Network {
 	return apitypes.Network{
 		ID: network.ID, Version: network.Version, Name: network.Name, CIDR: network.CIDRs[0].String(),
 		MTU: int(network.MTU), DNSServers: formatAddresses(network.DNSServers),
@@ -58,7 +58,7 @@ func (s *State) formatPort(viewer Actor, port *Port) apitypes.Port {
 	return result
 }
 
-func (s *State) formatRule(rule *Rule) apitypes.Rule {
+func (s *State) formatRule(_ Actor, rule *Rule) apitypes.Rule {
 	result := apitypes.Rule{
 		ID: rule.ID, Version: rule.Version, Name: rule.Name, Network: s.networksByID[rule.NetworkID].Name,
 		Direction: apitypes.DirectionIngress, Priority: int(rule.Priority), Action: apitypes.ActionDeny,
@@ -81,7 +81,7 @@ func (s *State) formatRule(rule *Rule) apitypes.Rule {
 }
 
 // formatPeering discloses network B only after its owner has accepted.
-func (s *State) formatPeering(peering *Peering) apitypes.Peering {
+func (s *State) formatPeering(_ Actor, peering *Peering) apitypes.Peering {
 	result := apitypes.Peering{
 		ID: peering.ID, Version: peering.Version, A: peering.A, B: peering.B, State: apitypes.PeeringRequested,
 		AID: peering.AID, ACIDR: s.GetNetworkByID(peering.AID).CIDRs[0].String(),

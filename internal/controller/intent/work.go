@@ -10,6 +10,7 @@ const (
 	workPerCommandByte  Work = 12
 	workPerOperation    Work = 1000
 	workPerWrite        Work = 1500 // Of a record, and again for its rollback.
+	workPerSharedWrite  Work = 150  // The part of a prepared write that the applier does.
 	workPerAddress      Work = 200  // Added to or removed from an index.
 	workPerEntry        Work = 1500 // A table entry that the compiler encodes or deletes.
 	workPerSpan         Work = 1000 // A span whose reference counts change.

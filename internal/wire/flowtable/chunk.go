@@ -18,7 +18,7 @@ type chunk struct {
 }
 
 type chunkIndex struct {
-	fields [fieldCount]fieldIndex
+	fields [MatchFieldCount]fieldIndex
 	octets []ruleOctet
 	// selectors has the target and the remote selector of each rule.
 	selectors [][2]sharedSelector

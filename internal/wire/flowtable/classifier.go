@@ -88,7 +88,7 @@ func (c *classifier) buildIndexes() {
 
 // A ruleQuery is an IPv4 packet as seen from the port whose rules are evaluated.
 type ruleQuery struct {
-	fields         [fieldCount]uint32
+	fields         [MatchFieldCount]uint32
 	target, remote *selectorSet
 }
 

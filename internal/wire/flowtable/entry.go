@@ -19,9 +19,10 @@ const (
 	kindCount
 )
 
-func (k Kind) String() string {
-	return [kindCount]string{"network", "port", "peer", "rule"}[k]
-}
+// KindCount is the number of kinds.
+const KindCount = int(kindCount)
+
+func (k Kind) String() string { return [kindCount]string{"network", "port", "peer", "rule"}[k] }
 
 // A Key identifies an entry within its segment. ID is the id of the network
 // itself, the port, the peer network or the rule.
@@ -78,8 +79,10 @@ func (e Entry) Decode() (any, error) {
 		return e.decodePort(), nil
 	case KindPeer:
 		return e.decodePeer(), nil
-	default:
+	case KindRule:
 		return e.decodeRule(), nil
+	default:
+		return nil, fmt.Errorf("entries of kind %d have no decoder", e.Key().Kind)
 	}
 }
 
@@ -93,8 +96,10 @@ func (e Entry) validate() error {
 		fields.skipPort()
 	case KindPeer:
 		fields.readPrefixes()
-	default:
+	case KindRule:
 		fields.readRule(key.ID)
+	default:
+		fields.fail("the kind has no decoder")
 	}
 	if err := fields.finish(); err != nil {
 		return fmt.Errorf("%s entry %d: %w", key.Kind, key.ID, err)

@@ -6,18 +6,19 @@ import (
 	"net/netip"
 )
 
-// The numeric match fields, starting with the one that usually excludes the most rules.
+// The numeric match fields, starting with the one that usually excludes the most rules. This file is their only list: the
+// classifier and the controller's check for conflicts both use GetBounds, so its result is also a result of the state machine.
 const (
 	portField = iota
 	protocolField
 	addressField
-	fieldCount
+	MatchFieldCount
 )
 
 // noPort is the destination port of the protocols other than TCP and UDP. No port range includes it.
 const noPort = 1 << 16
 
-func getPacketFields(flow *Flow, remoteIP netip.Addr) [fieldCount]uint32 {
+func getPacketFields(flow *Flow, remoteIP netip.Addr) [MatchFieldCount]uint32 {
 	port := uint32(flow.DestinationPort)
 	if flow.Protocol != protocolTCP && flow.Protocol != protocolUDP {
 		port = noPort
@@ -25,22 +26,26 @@ func getPacketFields(flow *Flow, remoteIP netip.Addr) [fieldCount]uint32 {
 	return [...]uint32{portField: port, protocolField: uint32(flow.Protocol), addressField: uint32(getAddressKey(remoteIP))}
 }
 
-// fieldBounds are inclusive.
-type fieldBounds struct{ lower, upper uint32 }
+// Bounds are inclusive.
+type Bounds struct{ lower, upper uint32 }
 
-var unbounded = fieldBounds{0, math.MaxUint32}
+// GetRange returns the lowest and the highest value.
+func (b Bounds) GetRange() (lower, upper uint64) { return uint64(b.lower), uint64(b.upper) }
 
-func (r *Rule) getBounds() [fieldCount]fieldBounds {
-	bounds := [...]fieldBounds{unbounded, unbounded, unbounded}
+var unbounded = Bounds{0, math.MaxUint32}
+
+// GetBounds returns the values of each numeric field that the rule matches.
+func (r *Rule) GetBounds() [MatchFieldCount]Bounds {
+	bounds := [...]Bounds{unbounded, unbounded, unbounded}
 	if r.PortMax != 0 {
-		bounds[portField] = fieldBounds{uint32(r.PortMin), uint32(r.PortMax)}
+		bounds[portField] = Bounds{uint32(r.PortMin), uint32(r.PortMax)}
 	}
 	if r.Protocol != 0 {
-		bounds[protocolField] = fieldBounds{uint32(r.Protocol), uint32(r.Protocol)}
+		bounds[protocolField] = Bounds{uint32(r.Protocol), uint32(r.Protocol)}
 	}
 	if r.RemoteCIDR.IsValid() {
 		first := uint32(getAddressKey(r.RemoteCIDR.Masked().Addr()))
-		bounds[addressField] = fieldBounds{first, first | math.MaxUint32>>r.RemoteCIDR.Bits()}
+		bounds[addressField] = Bounds{first, first | math.MaxUint32>>r.RemoteCIDR.Bits()}
 	}
 	return bounds
 }
@@ -51,7 +56,7 @@ type indexedRule struct {
 	remoteNetworkID uint64
 	entry           Entry
 	id              uint64
-	bounds          [fieldCount]fieldBounds
+	bounds          [MatchFieldCount]Bounds
 	priority        uint16
 	action          Action
 }
@@ -63,7 +68,7 @@ func indexRule(networkID uint64, entry Entry) (Direction, indexedRule, bool) {
 		return 0, indexedRule{}, false
 	}
 	indexed := indexedRule{entry: entry, id: rule.ID, remoteNetworkID: rule.RemoteNetworkID, priority: rule.Priority, action: rule.Action}
-	indexed.bounds = rule.getBounds()
+	indexed.bounds = rule.GetBounds()
 	if rule.TargetGroup != "" {
 		indexed.target = newSelector(networkID, rule.TargetGroup)
 	}

@@ -55,7 +55,26 @@ export async function renderTenant({ identity, name, view }) {
       ...hostColumn,
       "": (port) => createElement("a", { href: getTraceLocation({ tenant: name, port: port.name }) }, "Trace"),
     }),
+    ...createOtherSections(view, policy),
   ];
+}
+
+/**
+ * Lists all fields of each kind of resource that has no section of its own.
+ * @param {PageRequest["view"]} view
+ * @param {Policy} policy
+ */
+function createOtherSections(view, policy) {
+  return Object.entries(policy)
+    .filter(([key, value]) => Array.isArray(value) && value.length > 0 && !["networks", "peerings", "rules", "ports"].includes(key))
+    .map(([key, /** @type {Record<string, unknown>[]} */ resources]) => {
+      /** @type {Columns<Record<string, unknown>>} */
+      const columns = {};
+      for (const field of new Set(/** @type {object[]} */ (resources).flatMap(Object.keys))) {
+        columns[field] = ({ [field]: value = "" }) => typeof value === "string" ? value : JSON.stringify(value);
+      }
+      return createFilteredSection(view, key, resources, columns);
+    });
 }
 
 /**

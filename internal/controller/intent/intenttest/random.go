@@ -52,6 +52,11 @@ func (g *Generator) generateOperation() apitypes.Operation {
 			Networks: []apitypes.Network{g.generateNetwork("network-0"), g.generateNetwork("network-1")},
 		}},
 		{1, apitypes.Operation{Type: apitypes.OperationTenantDelete, Tenant: tenant}},
+		{1, apitypes.Operation{Type: apitypes.OperationTenantCheck, Tenant: tenant}},
+		{1, apitypes.Operation{Type: apitypes.OperationTenantUpdate, Tenant: tenant, Quota: &apitypes.Quota{MaxPorts: 100 + g.random.IntN(3)}}},
+		{1, apitypes.Operation{Type: apitypes.OperationHostCreate, Name: host, TunnelAddress: tunnelAddress}},
+		{1, apitypes.Operation{Type: apitypes.OperationHostUpdate, Name: host, TunnelMTU: 1400 + g.random.IntN(3)}},
+		{1, apitypes.Operation{Type: apitypes.OperationTokenDelete, Name: tenant}},
 		{3, apitypes.Operation{Type: apitypes.OperationNetworkCreate, Tenant: tenant, Network: new(g.generateNetwork(network))}},
 		{1, apitypes.Operation{
 			Type: apitypes.OperationNetworkUpdate, Tenant: tenant,

@@ -1,13 +1,18 @@
 package record
 
 import (
+	"fmt"
 	"net/netip"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
 // A Codec converts between a record and its message in storedpb/records.proto.
 type Codec[R any] struct {
+	// Section is the field of storedpb.Snapshot that holds the records.
+	Section protowire.Number
 	// Encode returns a message that is valid until buffers is used again.
 	Encode func(record *R, buffers *MessageBuffers) Message
 	Decode func(encoded []byte) (*R, error)
@@ -23,7 +28,8 @@ type MessageBuffers struct {
 
 func newCodec[R, M any, P MessagePointer[M]](encode func(*R, *MessageBuffers) P, decode func(P) *R) Codec[R] {
 	return Codec[R]{
-		Encode: func(record *R, buffers *MessageBuffers) Message { return encode(record, buffers) },
+		Section: findSection(P(new(M))),
+		Encode:  func(record *R, buffers *MessageBuffers) Message { return encode(record, buffers) },
 		Decode: func(encoded []byte) (*R, error) {
 			message, err := DecodeMessage[M, P](encoded)
 			if err != nil {
@@ -57,4 +63,15 @@ func encodePrefix(prefix netip.Prefix, message *storedpb.Prefix) *storedpb.Prefi
 
 func decodePrefix(m *storedpb.Prefix) netip.Prefix {
 	return netip.PrefixFrom(decodeAddress(m.GetAddress()), int(m.GetLength()))
+}
+
+// findSection panics unless storedpb.Snapshot has a field of the type of message.
+func findSection(message Message) protowire.Number {
+	name, fields := message.ProtoReflect().Descriptor().FullName(), new(storedpb.Snapshot).ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		if field := fields.Get(index); field.Message().FullName() == name {
+			return field.Number()
+		}
+	}
+	panic(fmt.Sprintf("storedpb.Snapshot has no field of the type %s", name))
 }

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // A Rule is a prioritized match with an action.
@@ -49,10 +50,24 @@ func (r *Rule) GetBucket() uint32 {
 // GetOppositeBucket returns the bucket of the rules that can conflict with r.
 func (r *Rule) GetOppositeBucket() uint32 { return r.GetBucket() ^ 1 }
 
-// OverlapsTransport reports whether both rules can match one protocol and destination port.
-func (r *Rule) OverlapsTransport(other *Rule) bool {
-	return r.PortMin <= other.PortMax && other.PortMin <= r.PortMax && r.IPVersion == other.IPVersion &&
-		(r.Protocol == 0 || other.Protocol == 0 || r.Protocol == other.Protocol)
+// ToEntry returns the rule as a switch evaluates it.
+func (r *Rule) ToEntry() flowtable.Rule {
+	entry := flowtable.Rule{
+		ID: r.ID, Name: r.Name, Direction: flowtable.Ingress, Priority: r.Priority, Action: flowtable.Deny,
+		Family: flowtable.Family(r.IPVersion), TargetGroup: r.TargetGroup, RemoteGroup: r.RemoteGroup,
+		RemoteCIDR: r.RemoteCIDR, RemoteNetworkID: r.RemoteNetworkID, Protocol: r.Protocol,
+		IsRemoteGroupInRemoteNetwork: r.RemoteGroup != "" && r.GetRemoteGroupNetworkID() != r.NetworkID,
+	}
+	if r.Egress {
+		entry.Direction = flowtable.Egress
+	}
+	if r.Allow {
+		entry.Action = flowtable.Allow
+	}
+	if r.HasPortMin || r.HasPortMax {
+		entry.PortMin, entry.PortMax = r.PortMin, r.PortMax
+	}
+	return entry
 }
 
 // GetTableSize returns 0 for a nil rule.

@@ -1,7 +1,9 @@
 package record
 
 import (
-	"cmp"
+	"iter"
+	"reflect"
+	"slices"
 	"strings"
 
 	"norvale.example/fabric/client/apitypes"
@@ -16,19 +18,6 @@ type Tenant struct {
 
 	CreatedVersion  uint64 // 0 if the tenant was created at feature level 1.
 	NotifiedVersion uint64 // The last version at feature level 2 with its tenant_check, or with another tenant's change of its peerings.
-}
-
-// GetEffectiveQuota fills in the defaults, except that of ChangesPerSecond, which the API server configures, and
-// that of MaxTableBytes, which a client could not write back at feature level 1.
-func (t *Tenant) GetEffectiveQuota() apitypes.Quota {
-	return apitypes.Quota{
-		MaxNetworks:      cmp.Or(t.Quota.MaxNetworks, 100),
-		MaxPorts:         cmp.Or(t.Quota.MaxPorts, 20_000),
-		MaxRules:         cmp.Or(t.Quota.MaxRules, 10_000),
-		MaxPeerings:      cmp.Or(t.Quota.MaxPeerings, 1000),
-		ChangesPerSecond: t.Quota.ChangesPerSecond,
-		MaxTableBytes:    t.Quota.MaxTableBytes,
-	}
 }
 
 // OwnsNetworkName reports whether qualifiedName, which is "tenant/network", starts with the name of t.
@@ -50,16 +39,57 @@ func encodeTenant(t *Tenant, _ *MessageBuffers) *storedpb.Tenant {
 		Id: t.ID, Version: t.Version, Name: t.Name, CreatedVersion: t.CreatedVersion, NotifiedVersion: t.NotifiedVersion,
 		MaxNetworks: uint32(t.Quota.MaxNetworks), MaxPorts: uint32(t.Quota.MaxPorts), MaxRules: uint32(t.Quota.MaxRules),
 		MaxPeerings: uint32(t.Quota.MaxPeerings), ChangesPerSecond: uint32(t.Quota.ChangesPerSecond),
-		MaxTableBytes: uint32(t.Quota.MaxTableBytes),
+		MaxTableBytes: uint32(t.Quota.MaxTableBytes), Limits: encodeLaterLimits(&t.Quota),
 	}
 }
 
 func decodeTenant(m *storedpb.Tenant) *Tenant {
-	return &Tenant{
+	tenant := &Tenant{
 		ID: m.Id, Version: m.Version, Name: m.Name, CreatedVersion: m.CreatedVersion, NotifiedVersion: m.NotifiedVersion,
 		Quota: apitypes.Quota{
 			MaxNetworks: int(m.MaxNetworks), MaxPorts: int(m.MaxPorts), MaxRules: int(m.MaxRules),
 			MaxPeerings: int(m.MaxPeerings), ChangesPerSecond: int(m.ChangesPerSecond), MaxTableBytes: int(m.MaxTableBytes),
 		},
+	}
+	decodeLaterLimits(&tenant.Quota, m.Limits)
+	return tenant
+}
+
+// level3LimitCount is the number of fields of a quota that storedpb.Tenant names. It stores the later ones by their JSON names.
+const level3LimitCount = 6
+
+// iterateLaterLimits yields the name and value of each field of the struct at quota, after the first level3LimitCount.
+func iterateLaterLimits(quota any) iter.Seq2[string, reflect.Value] {
+	return func(yield func(string, reflect.Value) bool) {
+		fields := reflect.ValueOf(quota).Elem()
+		for index := level3LimitCount; index < fields.NumField(); index++ {
+			if name, _, _ := strings.Cut(fields.Type().Field(index).Tag.Get("json"), ","); !yield(name, fields.Field(index)) {
+				return
+			}
+		}
+	}
+}
+
+func encodeLaterLimits(quota any) (limits []*storedpb.QuotaLimit) {
+	for name, value := range iterateLaterLimits(quota) {
+		if !value.IsZero() {
+			limits = append(limits, &storedpb.QuotaLimit{Name: name, Value: uint32(value.Int())})
+		}
+	}
+	return limits
+}
+
+func decodeLaterLimits(quota any, limits []*storedpb.QuotaLimit) {
+	for name, value := range iterateLaterLimits(quota) {
+		if index := slices.IndexFunc(limits, func(limit *storedpb.QuotaLimit) bool { return limit.Name == name }); index >= 0 {
+			value.SetInt(int64(limits[index].Value))
+		}
+	}
+}
+
+// ListLaterLimits returns the fields of quota that feature level 3 lacks, by their JSON names, in the order of their declaration.
+func ListLaterLimits(quota *apitypes.Quota) iter.Seq2[string, int] {
+	return func(yield func(string, int) bool) {
+		iterateLaterLimits(quota)(func(name string, value reflect.Value) bool { return yield(name, int(value.Int())) })
 	}
 }

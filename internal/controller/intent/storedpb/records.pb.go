@@ -9,6 +9,7 @@ package storedpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	machinepb "norvale.example/fabric/internal/controller/intent/machinepb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -20,6 +21,197 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+// Snapshot is the body of snapshot format 2. Each field is a section. It is written and read one element at a
+// time, and a record follows the records that it refers to. An unknown field is an error.
+type Snapshot struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Metadata *Metadata              `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// The last element.
+	End              *End                    `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Hosts            []*Host                 `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Tenants          []*Tenant               `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Networks         []*Network              `protobuf:"bytes,5,rep,name=networks,proto3" json:"networks,omitempty"`
+	Ports            []*Port                 `protobuf:"bytes,6,rep,name=ports,proto3" json:"ports,omitempty"`
+	Rules            []*Rule                 `protobuf:"bytes,7,rep,name=rules,proto3" json:"rules,omitempty"`
+	Peerings         []*Peering              `protobuf:"bytes,8,rep,name=peerings,proto3" json:"peerings,omitempty"`
+	Tokens           []*Token                `protobuf:"bytes,9,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	SpanIntervals    []*SpanInterval         `protobuf:"bytes,10,rep,name=span_intervals,json=spanIntervals,proto3" json:"span_intervals,omitempty"`
+	NetworkVersions  []*NetworkVersion       `protobuf:"bytes,11,rep,name=network_versions,json=networkVersions,proto3" json:"network_versions,omitempty"`
+	Departures       []*Departure            `protobuf:"bytes,12,rep,name=departures,proto3" json:"departures,omitempty"`
+	KeyedResults     []*KeyedResult          `protobuf:"bytes,13,rep,name=keyed_results,json=keyedResults,proto3" json:"keyed_results,omitempty"`
+	OperationHistory []*HistoryElement       `protobuf:"bytes,14,rep,name=operation_history,json=operationHistory,proto3" json:"operation_history,omitempty"`
+	ValueHistory     []*HistoryElement       `protobuf:"bytes,15,rep,name=value_history,json=valueHistory,proto3" json:"value_history,omitempty"`
+	Machines         *machinepb.MachineState `protobuf:"bytes,16,opt,name=machines,proto3" json:"machines,omitempty"`
+	VersionHashes    *VersionHashes          `protobuf:"bytes,17,opt,name=version_hashes,json=versionHashes,proto3" json:"version_hashes,omitempty"`
+	Sessions         []*Session              `protobuf:"bytes,18,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	ReservedIds      []*ReservedIds          `protobuf:"bytes,19,rep,name=reserved_ids,json=reservedIds,proto3" json:"reserved_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Snapshot) Reset() {
+	*x = Snapshot{}
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Snapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Snapshot) ProtoMessage() {}
+
+func (x *Snapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
+func (*Snapshot) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Snapshot) GetMetadata() *Metadata {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *Snapshot) GetEnd() *End {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Snapshot) GetHosts() []*Host {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Snapshot) GetTenants() []*Tenant {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *Snapshot) GetNetworks() []*Network {
+	if x != nil {
+		return x.Networks
+	}
+	return nil
+}
+
+func (x *Snapshot) GetPorts() []*Port {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRules() []*Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *Snapshot) GetPeerings() []*Peering {
+	if x != nil {
+		return x.Peerings
+	}
+	return nil
+}
+
+func (x *Snapshot) GetTokens() []*Token {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *Snapshot) GetSpanIntervals() []*SpanInterval {
+	if x != nil {
+		return x.SpanIntervals
+	}
+	return nil
+}
+
+func (x *Snapshot) GetNetworkVersions() []*NetworkVersion {
+	if x != nil {
+		return x.NetworkVersions
+	}
+	return nil
+}
+
+func (x *Snapshot) GetDepartures() []*Departure {
+	if x != nil {
+		return x.Departures
+	}
+	return nil
+}
+
+func (x *Snapshot) GetKeyedResults() []*KeyedResult {
+	if x != nil {
+		return x.KeyedResults
+	}
+	return nil
+}
+
+func (x *Snapshot) GetOperationHistory() []*HistoryElement {
+	if x != nil {
+		return x.OperationHistory
+	}
+	return nil
+}
+
+func (x *Snapshot) GetValueHistory() []*HistoryElement {
+	if x != nil {
+		return x.ValueHistory
+	}
+	return nil
+}
+
+func (x *Snapshot) GetMachines() *machinepb.MachineState {
+	if x != nil {
+		return x.Machines
+	}
+	return nil
+}
+
+func (x *Snapshot) GetVersionHashes() *VersionHashes {
+	if x != nil {
+		return x.VersionHashes
+	}
+	return nil
+}
+
+func (x *Snapshot) GetSessions() []*Session {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Snapshot) GetReservedIds() []*ReservedIds {
+	if x != nil {
+		return x.ReservedIds
+	}
+	return nil
+}
 
 type Host struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
@@ -40,7 +232,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[0]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -52,7 +244,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[0]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -65,7 +257,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{0}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Host) GetId() uint64 {
@@ -158,13 +350,15 @@ type Tenant struct {
 	ChangesPerSecond uint32                 `protobuf:"varint,9,opt,name=changes_per_second,json=changesPerSecond,proto3" json:"changes_per_second,omitempty"`
 	NotifiedVersion  uint64                 `protobuf:"varint,10,opt,name=notified_version,json=notifiedVersion,proto3" json:"notified_version,omitempty"`
 	MaxTableBytes    uint32                 `protobuf:"varint,11,opt,name=max_table_bytes,json=maxTableBytes,proto3" json:"max_table_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From feature level 4: each further field of the quota that is not 0.
+	Limits        []*QuotaLimit `protobuf:"bytes,12,rep,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +370,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +383,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Tenant) GetId() uint64 {
@@ -269,6 +463,66 @@ func (x *Tenant) GetMaxTableBytes() uint32 {
 	return 0
 }
 
+func (x *Tenant) GetLimits() []*QuotaLimit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+type QuotaLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The JSON name of the field.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         uint32 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaLimit) Reset() {
+	*x = QuotaLimit{}
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaLimit) ProtoMessage() {}
+
+func (x *QuotaLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaLimit.ProtoReflect.Descriptor instead.
+func (*QuotaLimit) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *QuotaLimit) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *QuotaLimit) GetValue() uint32 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 type Network struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -284,7 +538,7 @@ type Network struct {
 
 func (x *Network) Reset() {
 	*x = Network{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +550,7 @@ func (x *Network) String() string {
 func (*Network) ProtoMessage() {}
 
 func (x *Network) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +563,7 @@ func (x *Network) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Network.ProtoReflect.Descriptor instead.
 func (*Network) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Network) GetId() uint64 {
@@ -386,7 +640,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +652,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +665,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Port) GetId() uint64 {
@@ -558,7 +812,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +824,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +837,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Rule) GetId() uint64 {
@@ -713,7 +967,7 @@ type Peering struct {
 
 func (x *Peering) Reset() {
 	*x = Peering{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +979,7 @@ func (x *Peering) String() string {
 func (*Peering) ProtoMessage() {}
 
 func (x *Peering) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +992,7 @@ func (x *Peering) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peering.ProtoReflect.Descriptor instead.
 func (*Peering) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Peering) GetId() uint64 {
@@ -807,7 +1061,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[6]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1073,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[6]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1086,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Token) GetId() uint64 {
@@ -902,7 +1156,7 @@ type Prefix struct {
 
 func (x *Prefix) Reset() {
 	*x = Prefix{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1168,7 @@ func (x *Prefix) String() string {
 func (*Prefix) ProtoMessage() {}
 
 func (x *Prefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1181,7 @@ func (x *Prefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
 func (*Prefix) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Prefix) GetAddress() []byte {
@@ -954,7 +1208,7 @@ type PortRange struct {
 
 func (x *PortRange) Reset() {
 	*x = PortRange{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1220,7 @@ func (x *PortRange) String() string {
 func (*PortRange) ProtoMessage() {}
 
 func (x *PortRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1233,7 @@ func (x *PortRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortRange.ProtoReflect.Descriptor instead.
 func (*PortRange) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PortRange) GetMin() uint32 {
@@ -1006,7 +1260,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1272,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1285,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Time) GetUnixSeconds() int64 {
@@ -1052,7 +1306,30 @@ var File_internal_controller_intent_storedpb_records_proto protoreflect.FileDesc
 
 const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
-	"1internal/controller/intent/storedpb/records.proto\x12\rfabric.stored\"\xde\x02\n" +
+	"1internal/controller/intent/storedpb/records.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a2internal/controller/intent/storedpb/sessions.proto\x1a2internal/controller/intent/storedpb/snapshot.proto\"\xb9\b\n" +
+	"\bSnapshot\x123\n" +
+	"\bmetadata\x18\x01 \x01(\v2\x17.fabric.stored.MetadataR\bmetadata\x12$\n" +
+	"\x03end\x18\x02 \x01(\v2\x12.fabric.stored.EndR\x03end\x12)\n" +
+	"\x05hosts\x18\x03 \x03(\v2\x13.fabric.stored.HostR\x05hosts\x12/\n" +
+	"\atenants\x18\x04 \x03(\v2\x15.fabric.stored.TenantR\atenants\x122\n" +
+	"\bnetworks\x18\x05 \x03(\v2\x16.fabric.stored.NetworkR\bnetworks\x12)\n" +
+	"\x05ports\x18\x06 \x03(\v2\x13.fabric.stored.PortR\x05ports\x12)\n" +
+	"\x05rules\x18\a \x03(\v2\x13.fabric.stored.RuleR\x05rules\x122\n" +
+	"\bpeerings\x18\b \x03(\v2\x16.fabric.stored.PeeringR\bpeerings\x12,\n" +
+	"\x06tokens\x18\t \x03(\v2\x14.fabric.stored.TokenR\x06tokens\x12B\n" +
+	"\x0espan_intervals\x18\n" +
+	" \x03(\v2\x1b.fabric.stored.SpanIntervalR\rspanIntervals\x12H\n" +
+	"\x10network_versions\x18\v \x03(\v2\x1d.fabric.stored.NetworkVersionR\x0fnetworkVersions\x128\n" +
+	"\n" +
+	"departures\x18\f \x03(\v2\x18.fabric.stored.DepartureR\n" +
+	"departures\x12?\n" +
+	"\rkeyed_results\x18\r \x03(\v2\x1a.fabric.stored.KeyedResultR\fkeyedResults\x12J\n" +
+	"\x11operation_history\x18\x0e \x03(\v2\x1d.fabric.stored.HistoryElementR\x10operationHistory\x12B\n" +
+	"\rvalue_history\x18\x0f \x03(\v2\x1d.fabric.stored.HistoryElementR\fvalueHistory\x129\n" +
+	"\bmachines\x18\x10 \x01(\v2\x1d.fabric.machines.MachineStateR\bmachines\x12C\n" +
+	"\x0eversion_hashes\x18\x11 \x01(\v2\x1c.fabric.stored.VersionHashesR\rversionHashes\x122\n" +
+	"\bsessions\x18\x12 \x03(\v2\x16.fabric.stored.SessionR\bsessions\x12=\n" +
+	"\freserved_ids\x18\x13 \x03(\v2\x1a.fabric.stored.ReservedIdsR\vreservedIds\"\xde\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1067,7 +1344,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
 	"tunnel_mtu\x18\n" +
 	" \x01(\rR\ttunnelMtu\x12)\n" +
-	"\x10enrolled_version\x18\v \x01(\x04R\x0fenrolledVersion\"\xf0\x02\n" +
+	"\x10enrolled_version\x18\v \x01(\x04R\x0fenrolledVersion\"\xa3\x03\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1080,7 +1357,12 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x12changes_per_second\x18\t \x01(\rR\x10changesPerSecond\x12)\n" +
 	"\x10notified_version\x18\n" +
 	" \x01(\x04R\x0fnotifiedVersion\x12&\n" +
-	"\x0fmax_table_bytes\x18\v \x01(\rR\rmaxTableBytes\"\xc4\x01\n" +
+	"\x0fmax_table_bytes\x18\v \x01(\rR\rmaxTableBytes\x121\n" +
+	"\x06limits\x18\f \x03(\v2\x19.fabric.stored.QuotaLimitR\x06limits\"6\n" +
+	"\n" +
+	"QuotaLimit\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value\"\xc4\x01\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1174,30 +1456,63 @@ func file_internal_controller_intent_storedpb_records_proto_rawDescGZIP() []byte
 	return file_internal_controller_intent_storedpb_records_proto_rawDescData
 }
 
-var file_internal_controller_intent_storedpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_controller_intent_storedpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_controller_intent_storedpb_records_proto_goTypes = []any{
-	(*Host)(nil),      // 0: fabric.stored.Host
-	(*Tenant)(nil),    // 1: fabric.stored.Tenant
-	(*Network)(nil),   // 2: fabric.stored.Network
-	(*Port)(nil),      // 3: fabric.stored.Port
-	(*Rule)(nil),      // 4: fabric.stored.Rule
-	(*Peering)(nil),   // 5: fabric.stored.Peering
-	(*Token)(nil),     // 6: fabric.stored.Token
-	(*Prefix)(nil),    // 7: fabric.stored.Prefix
-	(*PortRange)(nil), // 8: fabric.stored.PortRange
-	(*Time)(nil),      // 9: fabric.stored.Time
+	(*Snapshot)(nil),               // 0: fabric.stored.Snapshot
+	(*Host)(nil),                   // 1: fabric.stored.Host
+	(*Tenant)(nil),                 // 2: fabric.stored.Tenant
+	(*QuotaLimit)(nil),             // 3: fabric.stored.QuotaLimit
+	(*Network)(nil),                // 4: fabric.stored.Network
+	(*Port)(nil),                   // 5: fabric.stored.Port
+	(*Rule)(nil),                   // 6: fabric.stored.Rule
+	(*Peering)(nil),                // 7: fabric.stored.Peering
+	(*Token)(nil),                  // 8: fabric.stored.Token
+	(*Prefix)(nil),                 // 9: fabric.stored.Prefix
+	(*PortRange)(nil),              // 10: fabric.stored.PortRange
+	(*Time)(nil),                   // 11: fabric.stored.Time
+	(*Metadata)(nil),               // 12: fabric.stored.Metadata
+	(*End)(nil),                    // 13: fabric.stored.End
+	(*SpanInterval)(nil),           // 14: fabric.stored.SpanInterval
+	(*NetworkVersion)(nil),         // 15: fabric.stored.NetworkVersion
+	(*Departure)(nil),              // 16: fabric.stored.Departure
+	(*KeyedResult)(nil),            // 17: fabric.stored.KeyedResult
+	(*HistoryElement)(nil),         // 18: fabric.stored.HistoryElement
+	(*machinepb.MachineState)(nil), // 19: fabric.machines.MachineState
+	(*VersionHashes)(nil),          // 20: fabric.stored.VersionHashes
+	(*Session)(nil),                // 21: fabric.stored.Session
+	(*ReservedIds)(nil),            // 22: fabric.stored.ReservedIds
 }
 var file_internal_controller_intent_storedpb_records_proto_depIdxs = []int32{
-	7, // 0: fabric.stored.Network.cidrs:type_name -> fabric.stored.Prefix
-	7, // 1: fabric.stored.Rule.remote_cidr:type_name -> fabric.stored.Prefix
-	8, // 2: fabric.stored.Rule.port_range:type_name -> fabric.stored.PortRange
-	7, // 3: fabric.stored.Rule.peer_cidr:type_name -> fabric.stored.Prefix
-	9, // 4: fabric.stored.Token.expires_at:type_name -> fabric.stored.Time
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	12, // 0: fabric.stored.Snapshot.metadata:type_name -> fabric.stored.Metadata
+	13, // 1: fabric.stored.Snapshot.end:type_name -> fabric.stored.End
+	1,  // 2: fabric.stored.Snapshot.hosts:type_name -> fabric.stored.Host
+	2,  // 3: fabric.stored.Snapshot.tenants:type_name -> fabric.stored.Tenant
+	4,  // 4: fabric.stored.Snapshot.networks:type_name -> fabric.stored.Network
+	5,  // 5: fabric.stored.Snapshot.ports:type_name -> fabric.stored.Port
+	6,  // 6: fabric.stored.Snapshot.rules:type_name -> fabric.stored.Rule
+	7,  // 7: fabric.stored.Snapshot.peerings:type_name -> fabric.stored.Peering
+	8,  // 8: fabric.stored.Snapshot.tokens:type_name -> fabric.stored.Token
+	14, // 9: fabric.stored.Snapshot.span_intervals:type_name -> fabric.stored.SpanInterval
+	15, // 10: fabric.stored.Snapshot.network_versions:type_name -> fabric.stored.NetworkVersion
+	16, // 11: fabric.stored.Snapshot.departures:type_name -> fabric.stored.Departure
+	17, // 12: fabric.stored.Snapshot.keyed_results:type_name -> fabric.stored.KeyedResult
+	18, // 13: fabric.stored.Snapshot.operation_history:type_name -> fabric.stored.HistoryElement
+	18, // 14: fabric.stored.Snapshot.value_history:type_name -> fabric.stored.HistoryElement
+	19, // 15: fabric.stored.Snapshot.machines:type_name -> fabric.machines.MachineState
+	20, // 16: fabric.stored.Snapshot.version_hashes:type_name -> fabric.stored.VersionHashes
+	21, // 17: fabric.stored.Snapshot.sessions:type_name -> fabric.stored.Session
+	22, // 18: fabric.stored.Snapshot.reserved_ids:type_name -> fabric.stored.ReservedIds
+	3,  // 19: fabric.stored.Tenant.limits:type_name -> fabric.stored.QuotaLimit
+	9,  // 20: fabric.stored.Network.cidrs:type_name -> fabric.stored.Prefix
+	9,  // 21: fabric.stored.Rule.remote_cidr:type_name -> fabric.stored.Prefix
+	10, // 22: fabric.stored.Rule.port_range:type_name -> fabric.stored.PortRange
+	9,  // 23: fabric.stored.Rule.peer_cidr:type_name -> fabric.stored.Prefix
+	11, // 24: fabric.stored.Token.expires_at:type_name -> fabric.stored.Time
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_records_proto_init() }
@@ -1205,13 +1520,16 @@ func file_internal_controller_intent_storedpb_records_proto_init() {
 	if File_internal_controller_intent_storedpb_records_proto != nil {
 		return
 	}
+	file_internal_controller_intent_storedpb_history_proto_init()
+	file_internal_controller_intent_storedpb_sessions_proto_init()
+	file_internal_controller_intent_storedpb_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_storedpb_records_proto_rawDesc), len(file_internal_controller_intent_storedpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,7 +9,6 @@ package storedpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	machinepb "norvale.example/fabric/internal/controller/intent/machinepb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -21,197 +20,6 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
-
-// Snapshot is the body of snapshot format 2. Each field is a section. It is written and read one element at a
-// time, and a record follows the records that it refers to. An unknown field is an error.
-type Snapshot struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Metadata *Metadata              `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	// The last element.
-	End              *End                    `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Hosts            []*Host                 `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	Tenants          []*Tenant               `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
-	Networks         []*Network              `protobuf:"bytes,5,rep,name=networks,proto3" json:"networks,omitempty"`
-	Ports            []*Port                 `protobuf:"bytes,6,rep,name=ports,proto3" json:"ports,omitempty"`
-	Rules            []*Rule                 `protobuf:"bytes,7,rep,name=rules,proto3" json:"rules,omitempty"`
-	Peerings         []*Peering              `protobuf:"bytes,8,rep,name=peerings,proto3" json:"peerings,omitempty"`
-	Tokens           []*Token                `protobuf:"bytes,9,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	SpanIntervals    []*SpanInterval         `protobuf:"bytes,10,rep,name=span_intervals,json=spanIntervals,proto3" json:"span_intervals,omitempty"`
-	NetworkVersions  []*NetworkVersion       `protobuf:"bytes,11,rep,name=network_versions,json=networkVersions,proto3" json:"network_versions,omitempty"`
-	Departures       []*Departure            `protobuf:"bytes,12,rep,name=departures,proto3" json:"departures,omitempty"`
-	KeyedResults     []*KeyedResult          `protobuf:"bytes,13,rep,name=keyed_results,json=keyedResults,proto3" json:"keyed_results,omitempty"`
-	OperationHistory []*HistoryElement       `protobuf:"bytes,14,rep,name=operation_history,json=operationHistory,proto3" json:"operation_history,omitempty"`
-	ValueHistory     []*HistoryElement       `protobuf:"bytes,15,rep,name=value_history,json=valueHistory,proto3" json:"value_history,omitempty"`
-	Machines         *machinepb.MachineState `protobuf:"bytes,16,opt,name=machines,proto3" json:"machines,omitempty"`
-	VersionHashes    *VersionHashes          `protobuf:"bytes,17,opt,name=version_hashes,json=versionHashes,proto3" json:"version_hashes,omitempty"`
-	Sessions         []*Session              `protobuf:"bytes,18,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	ReservedIds      []*ReservedIds          `protobuf:"bytes,19,rep,name=reserved_ids,json=reservedIds,proto3" json:"reserved_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *Snapshot) Reset() {
-	*x = Snapshot{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Snapshot) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Snapshot) ProtoMessage() {}
-
-func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
-func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Snapshot) GetMetadata() *Metadata {
-	if x != nil {
-		return x.Metadata
-	}
-	return nil
-}
-
-func (x *Snapshot) GetEnd() *End {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
-func (x *Snapshot) GetHosts() []*Host {
-	if x != nil {
-		return x.Hosts
-	}
-	return nil
-}
-
-func (x *Snapshot) GetTenants() []*Tenant {
-	if x != nil {
-		return x.Tenants
-	}
-	return nil
-}
-
-func (x *Snapshot) GetNetworks() []*Network {
-	if x != nil {
-		return x.Networks
-	}
-	return nil
-}
-
-func (x *Snapshot) GetPorts() []*Port {
-	if x != nil {
-		return x.Ports
-	}
-	return nil
-}
-
-func (x *Snapshot) GetRules() []*Rule {
-	if x != nil {
-		return x.Rules
-	}
-	return nil
-}
-
-func (x *Snapshot) GetPeerings() []*Peering {
-	if x != nil {
-		return x.Peerings
-	}
-	return nil
-}
-
-func (x *Snapshot) GetTokens() []*Token {
-	if x != nil {
-		return x.Tokens
-	}
-	return nil
-}
-
-func (x *Snapshot) GetSpanIntervals() []*SpanInterval {
-	if x != nil {
-		return x.SpanIntervals
-	}
-	return nil
-}
-
-func (x *Snapshot) GetNetworkVersions() []*NetworkVersion {
-	if x != nil {
-		return x.NetworkVersions
-	}
-	return nil
-}
-
-func (x *Snapshot) GetDepartures() []*Departure {
-	if x != nil {
-		return x.Departures
-	}
-	return nil
-}
-
-func (x *Snapshot) GetKeyedResults() []*KeyedResult {
-	if x != nil {
-		return x.KeyedResults
-	}
-	return nil
-}
-
-func (x *Snapshot) GetOperationHistory() []*HistoryElement {
-	if x != nil {
-		return x.OperationHistory
-	}
-	return nil
-}
-
-func (x *Snapshot) GetValueHistory() []*HistoryElement {
-	if x != nil {
-		return x.ValueHistory
-	}
-	return nil
-}
-
-func (x *Snapshot) GetMachines() *machinepb.MachineState {
-	if x != nil {
-		return x.Machines
-	}
-	return nil
-}
-
-func (x *Snapshot) GetVersionHashes() *VersionHashes {
-	if x != nil {
-		return x.VersionHashes
-	}
-	return nil
-}
-
-func (x *Snapshot) GetSessions() []*Session {
-	if x != nil {
-		return x.Sessions
-	}
-	return nil
-}
-
-func (x *Snapshot) GetReservedIds() []*ReservedIds {
-	if x != nil {
-		return x.ReservedIds
-	}
-	return nil
-}
 
 type Metadata struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -231,7 +39,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +51,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +64,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Metadata) GetVersion() uint64 {
@@ -326,7 +134,7 @@ type Level1Token struct {
 
 func (x *Level1Token) Reset() {
 	*x = Level1Token{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +146,7 @@ func (x *Level1Token) String() string {
 func (*Level1Token) ProtoMessage() {}
 
 func (x *Level1Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +159,7 @@ func (x *Level1Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level1Token.ProtoReflect.Descriptor instead.
 func (*Level1Token) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Level1Token) GetKeyNamespace() uint64 {
@@ -376,7 +184,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +196,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +209,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 type Restore struct {
@@ -415,7 +223,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +235,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +248,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Restore) GetBackupVersion() uint64 {
@@ -477,7 +285,7 @@ type SpanInterval struct {
 
 func (x *SpanInterval) Reset() {
 	*x = SpanInterval{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +297,7 @@ func (x *SpanInterval) String() string {
 func (*SpanInterval) ProtoMessage() {}
 
 func (x *SpanInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +310,7 @@ func (x *SpanInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanInterval.ProtoReflect.Descriptor instead.
 func (*SpanInterval) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SpanInterval) GetNetworkId() uint64 {
@@ -544,7 +352,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +364,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +377,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Departure) GetHostId() uint64 {
@@ -608,7 +416,7 @@ type KeyedResult struct {
 
 func (x *KeyedResult) Reset() {
 	*x = KeyedResult{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +428,7 @@ func (x *KeyedResult) String() string {
 func (*KeyedResult) ProtoMessage() {}
 
 func (x *KeyedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +441,7 @@ func (x *KeyedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedResult.ProtoReflect.Descriptor instead.
 func (*KeyedResult) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeyedResult) GetOwner() uint64 {
@@ -719,7 +527,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +539,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +552,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Rejection) GetCode() string {
@@ -796,7 +604,7 @@ type HistoryElement struct {
 
 func (x *HistoryElement) Reset() {
 	*x = HistoryElement{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +616,7 @@ func (x *HistoryElement) String() string {
 func (*HistoryElement) ProtoMessage() {}
 
 func (x *HistoryElement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +629,7 @@ func (x *HistoryElement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryElement.ProtoReflect.Descriptor instead.
 func (*HistoryElement) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HistoryElement) GetElement() isHistoryElement_Element {
@@ -894,7 +702,7 @@ type HistoryHeader struct {
 
 func (x *HistoryHeader) Reset() {
 	*x = HistoryHeader{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +714,7 @@ func (x *HistoryHeader) String() string {
 func (*HistoryHeader) ProtoMessage() {}
 
 func (x *HistoryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +727,7 @@ func (x *HistoryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryHeader.ProtoReflect.Descriptor instead.
 func (*HistoryHeader) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryHeader) GetSymbols() []string {
@@ -957,7 +765,7 @@ type HistoryChunk struct {
 
 func (x *HistoryChunk) Reset() {
 	*x = HistoryChunk{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +777,7 @@ func (x *HistoryChunk) String() string {
 func (*HistoryChunk) ProtoMessage() {}
 
 func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +790,7 @@ func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryChunk.ProtoReflect.Descriptor instead.
 func (*HistoryChunk) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryChunk) GetFormat() uint32 {
@@ -1026,7 +834,7 @@ type ArchivedFragment struct {
 
 func (x *ArchivedFragment) Reset() {
 	*x = ArchivedFragment{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +846,7 @@ func (x *ArchivedFragment) String() string {
 func (*ArchivedFragment) ProtoMessage() {}
 
 func (x *ArchivedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +859,7 @@ func (x *ArchivedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedFragment.ProtoReflect.Descriptor instead.
 func (*ArchivedFragment) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchivedFragment) GetOwner() uint64 {
@@ -1085,7 +893,7 @@ type VersionHashes struct {
 
 func (x *VersionHashes) Reset() {
 	*x = VersionHashes{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +905,7 @@ func (x *VersionHashes) String() string {
 func (*VersionHashes) ProtoMessage() {}
 
 func (x *VersionHashes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +918,7 @@ func (x *VersionHashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionHashes.ProtoReflect.Descriptor instead.
 func (*VersionHashes) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VersionHashes) GetHashes() []byte {
@@ -1132,7 +940,7 @@ type ReservedIds struct {
 
 func (x *ReservedIds) Reset() {
 	*x = ReservedIds{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[14]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +952,7 @@ func (x *ReservedIds) String() string {
 func (*ReservedIds) ProtoMessage() {}
 
 func (x *ReservedIds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[14]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +965,7 @@ func (x *ReservedIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservedIds.ProtoReflect.Descriptor instead.
 func (*ReservedIds) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReservedIds) GetTenantId() uint64 {
@@ -1185,30 +993,7 @@ var File_internal_controller_intent_storedpb_snapshot_proto protoreflect.FileDes
 
 const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a1internal/controller/intent/storedpb/records.proto\x1a2internal/controller/intent/storedpb/sessions.proto\"\xb9\b\n" +
-	"\bSnapshot\x123\n" +
-	"\bmetadata\x18\x01 \x01(\v2\x17.fabric.stored.MetadataR\bmetadata\x12$\n" +
-	"\x03end\x18\x02 \x01(\v2\x12.fabric.stored.EndR\x03end\x12)\n" +
-	"\x05hosts\x18\x03 \x03(\v2\x13.fabric.stored.HostR\x05hosts\x12/\n" +
-	"\atenants\x18\x04 \x03(\v2\x15.fabric.stored.TenantR\atenants\x122\n" +
-	"\bnetworks\x18\x05 \x03(\v2\x16.fabric.stored.NetworkR\bnetworks\x12)\n" +
-	"\x05ports\x18\x06 \x03(\v2\x13.fabric.stored.PortR\x05ports\x12)\n" +
-	"\x05rules\x18\a \x03(\v2\x13.fabric.stored.RuleR\x05rules\x122\n" +
-	"\bpeerings\x18\b \x03(\v2\x16.fabric.stored.PeeringR\bpeerings\x12,\n" +
-	"\x06tokens\x18\t \x03(\v2\x14.fabric.stored.TokenR\x06tokens\x12B\n" +
-	"\x0espan_intervals\x18\n" +
-	" \x03(\v2\x1b.fabric.stored.SpanIntervalR\rspanIntervals\x12H\n" +
-	"\x10network_versions\x18\v \x03(\v2\x1d.fabric.stored.NetworkVersionR\x0fnetworkVersions\x128\n" +
-	"\n" +
-	"departures\x18\f \x03(\v2\x18.fabric.stored.DepartureR\n" +
-	"departures\x12?\n" +
-	"\rkeyed_results\x18\r \x03(\v2\x1a.fabric.stored.KeyedResultR\fkeyedResults\x12J\n" +
-	"\x11operation_history\x18\x0e \x03(\v2\x1d.fabric.stored.HistoryElementR\x10operationHistory\x12B\n" +
-	"\rvalue_history\x18\x0f \x03(\v2\x1d.fabric.stored.HistoryElementR\fvalueHistory\x129\n" +
-	"\bmachines\x18\x10 \x01(\v2\x1d.fabric.machines.MachineStateR\bmachines\x12C\n" +
-	"\x0eversion_hashes\x18\x11 \x01(\v2\x1c.fabric.stored.VersionHashesR\rversionHashes\x122\n" +
-	"\bsessions\x18\x12 \x03(\v2\x16.fabric.stored.SessionR\bsessions\x12=\n" +
-	"\freserved_ids\x18\x13 \x03(\v2\x1a.fabric.stored.ReservedIdsR\vreservedIds\"\xde\x02\n" +
+	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\"\xde\x02\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12#\n" +
@@ -1290,65 +1075,35 @@ func file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP() []byt
 	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescData
 }
 
-var file_internal_controller_intent_storedpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_controller_intent_storedpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_controller_intent_storedpb_snapshot_proto_goTypes = []any{
-	(*Snapshot)(nil),               // 0: fabric.stored.Snapshot
-	(*Metadata)(nil),               // 1: fabric.stored.Metadata
-	(*Level1Token)(nil),            // 2: fabric.stored.Level1Token
-	(*End)(nil),                    // 3: fabric.stored.End
-	(*Restore)(nil),                // 4: fabric.stored.Restore
-	(*SpanInterval)(nil),           // 5: fabric.stored.SpanInterval
-	(*Departure)(nil),              // 6: fabric.stored.Departure
-	(*KeyedResult)(nil),            // 7: fabric.stored.KeyedResult
-	(*Rejection)(nil),              // 8: fabric.stored.Rejection
-	(*HistoryElement)(nil),         // 9: fabric.stored.HistoryElement
-	(*HistoryHeader)(nil),          // 10: fabric.stored.HistoryHeader
-	(*HistoryChunk)(nil),           // 11: fabric.stored.HistoryChunk
-	(*ArchivedFragment)(nil),       // 12: fabric.stored.ArchivedFragment
-	(*VersionHashes)(nil),          // 13: fabric.stored.VersionHashes
-	(*ReservedIds)(nil),            // 14: fabric.stored.ReservedIds
-	(*Host)(nil),                   // 15: fabric.stored.Host
-	(*Tenant)(nil),                 // 16: fabric.stored.Tenant
-	(*Network)(nil),                // 17: fabric.stored.Network
-	(*Port)(nil),                   // 18: fabric.stored.Port
-	(*Rule)(nil),                   // 19: fabric.stored.Rule
-	(*Peering)(nil),                // 20: fabric.stored.Peering
-	(*Token)(nil),                  // 21: fabric.stored.Token
-	(*NetworkVersion)(nil),         // 22: fabric.stored.NetworkVersion
-	(*machinepb.MachineState)(nil), // 23: fabric.machines.MachineState
-	(*Session)(nil),                // 24: fabric.stored.Session
+	(*Metadata)(nil),         // 0: fabric.stored.Metadata
+	(*Level1Token)(nil),      // 1: fabric.stored.Level1Token
+	(*End)(nil),              // 2: fabric.stored.End
+	(*Restore)(nil),          // 3: fabric.stored.Restore
+	(*SpanInterval)(nil),     // 4: fabric.stored.SpanInterval
+	(*Departure)(nil),        // 5: fabric.stored.Departure
+	(*KeyedResult)(nil),      // 6: fabric.stored.KeyedResult
+	(*Rejection)(nil),        // 7: fabric.stored.Rejection
+	(*HistoryElement)(nil),   // 8: fabric.stored.HistoryElement
+	(*HistoryHeader)(nil),    // 9: fabric.stored.HistoryHeader
+	(*HistoryChunk)(nil),     // 10: fabric.stored.HistoryChunk
+	(*ArchivedFragment)(nil), // 11: fabric.stored.ArchivedFragment
+	(*VersionHashes)(nil),    // 12: fabric.stored.VersionHashes
+	(*ReservedIds)(nil),      // 13: fabric.stored.ReservedIds
 }
 var file_internal_controller_intent_storedpb_snapshot_proto_depIdxs = []int32{
-	1,  // 0: fabric.stored.Snapshot.metadata:type_name -> fabric.stored.Metadata
-	3,  // 1: fabric.stored.Snapshot.end:type_name -> fabric.stored.End
-	15, // 2: fabric.stored.Snapshot.hosts:type_name -> fabric.stored.Host
-	16, // 3: fabric.stored.Snapshot.tenants:type_name -> fabric.stored.Tenant
-	17, // 4: fabric.stored.Snapshot.networks:type_name -> fabric.stored.Network
-	18, // 5: fabric.stored.Snapshot.ports:type_name -> fabric.stored.Port
-	19, // 6: fabric.stored.Snapshot.rules:type_name -> fabric.stored.Rule
-	20, // 7: fabric.stored.Snapshot.peerings:type_name -> fabric.stored.Peering
-	21, // 8: fabric.stored.Snapshot.tokens:type_name -> fabric.stored.Token
-	5,  // 9: fabric.stored.Snapshot.span_intervals:type_name -> fabric.stored.SpanInterval
-	22, // 10: fabric.stored.Snapshot.network_versions:type_name -> fabric.stored.NetworkVersion
-	6,  // 11: fabric.stored.Snapshot.departures:type_name -> fabric.stored.Departure
-	7,  // 12: fabric.stored.Snapshot.keyed_results:type_name -> fabric.stored.KeyedResult
-	9,  // 13: fabric.stored.Snapshot.operation_history:type_name -> fabric.stored.HistoryElement
-	9,  // 14: fabric.stored.Snapshot.value_history:type_name -> fabric.stored.HistoryElement
-	23, // 15: fabric.stored.Snapshot.machines:type_name -> fabric.machines.MachineState
-	13, // 16: fabric.stored.Snapshot.version_hashes:type_name -> fabric.stored.VersionHashes
-	24, // 17: fabric.stored.Snapshot.sessions:type_name -> fabric.stored.Session
-	14, // 18: fabric.stored.Snapshot.reserved_ids:type_name -> fabric.stored.ReservedIds
-	4,  // 19: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
-	2,  // 20: fabric.stored.Metadata.level1_tokens:type_name -> fabric.stored.Level1Token
-	8,  // 21: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
-	10, // 22: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
-	11, // 23: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
-	12, // 24: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	3,  // 0: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
+	1,  // 1: fabric.stored.Metadata.level1_tokens:type_name -> fabric.stored.Level1Token
+	7,  // 2: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
+	9,  // 3: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
+	10, // 4: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
+	11, // 5: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_snapshot_proto_init() }
@@ -1356,10 +1111,7 @@ func file_internal_controller_intent_storedpb_snapshot_proto_init() {
 	if File_internal_controller_intent_storedpb_snapshot_proto != nil {
 		return
 	}
-	file_internal_controller_intent_storedpb_history_proto_init()
-	file_internal_controller_intent_storedpb_records_proto_init()
-	file_internal_controller_intent_storedpb_sessions_proto_init()
-	file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8].OneofWrappers = []any{
 		(*HistoryElement_Header)(nil),
 		(*HistoryElement_Chunk)(nil),
 		(*HistoryElement_Fragment)(nil),
@@ -1370,7 +1122,7 @@ func file_internal_controller_intent_storedpb_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_storedpb_snapshot_proto_rawDesc), len(file_internal_controller_intent_storedpb_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

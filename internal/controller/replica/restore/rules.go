@@ -79,11 +79,17 @@ func (r *Reporter) listRuleChanges(tables hostTables, isInstalled map[uint64]boo
 	return listRuleNames(missing), listRuleNames(unexpected), cmp.Or(missingErr, unexpectedErr)
 }
 
+// listRuleNames names every entry that the report has no other list for, so that it omits no later kind.
 func listRuleNames(entries []client.TableEntry) (names []string) {
 	for _, entry := range entries {
-		if rule, isRule := entry.Value.(flowtable.Rule); isRule {
-			names = append(names, cmp.Or(entry.Network, fmt.Sprintf("network-%d", entry.NetworkID))+"/"+rule.Name)
+		name := fmt.Sprint(entry.Kind, " ", entry.ID)
+		switch value := entry.Value.(type) {
+		case flowtable.Network, flowtable.Port, flowtable.Peer:
+			continue
+		case flowtable.Rule:
+			name = value.Name
 		}
+		names = append(names, cmp.Or(entry.Network, fmt.Sprintf("network-%d", entry.NetworkID))+"/"+name)
 	}
 	return names
 }

@@ -1,0 +1,31 @@
+package intent
+
+import "github.com/tidwall/btree"
+
+// recordKinds lists each kind after the kinds that its records refer to.
+var recordKinds = []kindDescriptor{hostKind, tenantKind, networkKind, portKind, ruleKind, peeringKind, tokenKind}
+
+// Each of the following tables belongs to one kind, whose descriptor returns it. The kind's writes maintain it, and forks copy it.
+
+// sharedTables holds the records that any tenant's transaction may read. Use it through getSharedTables or observe.
+type sharedTables struct {
+	hosts    btree.Map[uint64, *Host]
+	networks btree.Map[uint64, *Network]
+	peerings btree.Map[uint64, *Peering]
+	tokens   btree.Map[uint64, *Token]
+
+	hostsByName  btree.Map[string, *Host]
+	tokensByName btree.Map[string, *Token]
+}
+
+// tenantTables holds the records of one tenant, by name.
+type tenantTables struct {
+	ports  btree.Map[string, *Port]
+	rules  btree.Map[string, *Rule]
+	tokens btree.Map[string, *Token]
+}
+
+// networkTables holds the records of one network, by id.
+type networkTables struct {
+	ports btree.Map[uint64, *Port]
+}

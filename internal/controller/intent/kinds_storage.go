@@ -1,0 +1,260 @@
+package intent
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
+)
+
+// The methods in this file are all that a kind knows about the storage of its records.
+
+// maxSectionCount exceeds every field number of storedpb.Snapshot.
+const maxSectionCount = 48
+
+// recordCounts holds the number of records of each kind, by its section.
+type recordCounts [maxSectionCount]int
+
+func (k *recordKind[R]) getSectionNumber() protowire.Number { return k.codec.Section }
+
+func (k *recordKind[R]) count(s *State) int { return s.recordCounts[k.codec.Section] }
+
+// locate returns the complete identity of stored, with its network or nil. A nil record has the zero identity.
+func (k *recordKind[R]) locate(s *State, stored *R) (identity recordIdentity, network *networkIndex) {
+	if stored == nil {
+		return identity, nil
+	}
+	if identity = k.identify(s, stored); identity.networkID != 0 {
+		network = s.networksByID[identity.networkID]
+		identity.tenantID = network.TenantID
+	}
+	return identity, network
+}
+
+// replace substitutes next for previous in every table and index, and returns the identities of both.
+func (k *recordKind[R]) replace(s *State, previous, next *R) (before, after recordIdentity) {
+	before, previousNetwork := k.locate(s, previous)
+	after, nextNetwork := k.locate(s, next)
+	if k.getTenantTable != nil && cmp.Or(before.tenantID, after.tenantID) != 0 {
+		// A rollback may have replaced the tenant's index before it restores the network of an orphaned rule.
+		tenant := s.tenantsByID[cmp.Or(before.tenantID, after.tenantID)]
+		collection.SetOrDelete(k.getTenantTable(tenant), cmp.Or(before.name, after.name), next)
+		if k.getTableSize != nil {
+			s.addTableSize(tenant, previousNetwork, -k.measureEntry(previous))
+			s.addTableSize(tenant, nextNetwork, k.measureEntry(next))
+		}
+	}
+	if k.getNetworkTable != nil && previousNetwork != nil && previousNetwork != nextNetwork {
+		k.getNetworkTable(previousNetwork).Delete(before.id)
+	}
+	if k.getNetworkTable != nil && nextNetwork != nil {
+		k.getNetworkTable(nextNetwork).Set(after.id, next)
+	}
+	if previous == nil {
+		s.recordCounts[k.codec.Section]++
+	} else if next == nil {
+		s.recordCounts[k.codec.Section]--
+	}
+	if k.updateIndexes != nil {
+		k.updateIndexes(s, previous, next)
+	}
+	if s.fork == nil {
+		k.replaceShared(s, previous, next)
+	}
+	return before, after
+}
+
+// replaceShared is the part of replace that a fork leaves to the applier.
+func (k *recordKind[R]) replaceShared(s *State, previous, next *R) {
+	if k.getSharedTable != nil {
+		identity := k.identify(s, cmp.Or(next, previous))
+		collection.SetOrDelete(k.getSharedTable(s.shared), identity.id, next)
+		if k.getSharedNameTable != nil {
+			collection.SetOrDelete(k.getSharedNameTable(s.shared), identity.name, next)
+		}
+	}
+	if k.updateSharedIndexes != nil {
+		k.updateSharedIndexes(s, previous, next)
+	}
+}
+
+// findByName returns the record with a name that is unique in the cluster, or else in tenant. It returns nil if there is none.
+func (k *recordKind[R]) findByName(s *State, tenant *tenantIndex, name string) *R {
+	if k.getSharedNameTable == nil {
+		return collection.GetValue(k.getTenantTable(tenant), name)
+	}
+	return observe(s, readKey{subject: k.name, name: name}, func(s *State) *R {
+		return collection.GetValue(k.getSharedNameTable(s.shared), name)
+	})
+}
+
+// findByID returns nil if the shared table lacks id. A fork does not see its own writes.
+func (k *recordKind[R]) findByID(s *State, id uint64) *R {
+	if s.fork == nil { // It allocates no function.
+		return collection.GetValue(k.getSharedTable(s.shared), id)
+	}
+	return observe(s, readKey{subject: k.name, id: id}, func(s *State) *R { return k.findByID(s, id) })
+}
+
+// findNetworkID returns the network of a tenant's record, or 0.
+func (k *recordKind[R]) findNetworkID(s *State, tenant *tenantIndex, name string) uint64 {
+	if k.getTenantTable != nil {
+		if stored, exists := k.getTenantTable(tenant).Get(name); exists {
+			return k.identify(s, stored).networkID
+		}
+	}
+	return 0
+}
+
+func (k *recordKind[R]) countTenantRecords(tenant *tenantIndex) int {
+	if k.getTenantTable == nil || k.getLimit == nil {
+		return 0
+	}
+	return k.getTenantTable(tenant).Len()
+}
+
+func (k *recordKind[R]) countNetworkRecords(network *networkIndex) int {
+	if k.getNetworkTable == nil {
+		return 0
+	}
+	return k.getNetworkTable(network).Len()
+}
+
+func copyTable[Owner any, K collection.Key, V any](getTable func(*Owner) *btree.Map[K, V], destination, source *Owner) {
+	if getTable != nil {
+		*getTable(destination) = *getTable(source).Copy()
+	}
+}
+
+func (k *recordKind[R]) copySharedTables(destination, source *sharedTables) {
+	copyTable(k.getSharedTable, destination, source)
+	copyTable(k.getSharedNameTable, destination, source)
+}
+
+func (k *recordKind[R]) copyTenantTables(destination, source *tenantIndex) {
+	copyTable(k.getTenantTable, destination, source)
+	if k.copyIndexes.copyTenant != nil {
+		k.copyIndexes.copyTenant(destination, source)
+	}
+}
+
+func (k *recordKind[R]) copyNetworkTables(destination, source *networkIndex) {
+	copyTable(k.getNetworkTable, destination, source)
+	if k.copyIndexes.copyNetwork != nil {
+		k.copyIndexes.copyNetwork(destination, source)
+	}
+}
+
+// captureAll returns the current records. Later writes do not change the sequence.
+func (k *recordKind[R]) captureAll(s *State) iter.Seq[*R] {
+	if k.captureRecords != nil {
+		return k.captureRecords(s)
+	}
+	if k.getSharedTable != nil {
+		return collection.IterateValues(k.getSharedTable(s.shared).Copy())
+	}
+	var tables []*btree.Map[string, *R]
+	for tenant := range collection.IterateValues(&s.tenantsByName.Ordered) {
+		if table := k.getTenantTable(tenant); table.Len() > 0 {
+			tables = append(tables, table.Copy())
+		}
+	}
+	return collection.FlattenSequence(slices.Values(tables), collection.IterateValues)
+}
+
+// canLoad reports whether a record from a snapshot is new, and the records that it refers to exist.
+func (k *recordKind[R]) canLoad(s *State, loaded *R) bool {
+	if k.isConsistent != nil && !k.isConsistent(s, loaded) {
+		return false
+	}
+	identity := k.identify(s, loaded)
+	network := s.networksByID[identity.networkID]
+	tenant := s.tenantsByID[cmp.Or(network.getTenantID(), identity.tenantID)]
+	switch {
+	case identity.networkID != 0 && network == nil:
+		return false
+	case k.getSharedTable != nil && k.findByID(s, identity.id) != nil:
+		return false
+	case k.getNetworkTable != nil && network != nil && collection.GetValue(k.getNetworkTable(network), identity.id) != nil:
+		return false
+	case k.getTenantTable == nil || k.getSharedTable != nil && identity.tenantID == 0:
+		return true
+	default:
+		return tenant != nil && collection.GetValue(k.getTenantTable(tenant), identity.name) == nil
+	}
+}
+
+func (k *recordKind[R]) loadRecord(s *State, loaded *R) error {
+	if !k.canLoad(s, loaded) {
+		return fmt.Errorf("inconsistent %s %+v", k.name, *loaded)
+	}
+	k.replace(s, nil, loaded)
+	s.countGroups((*R)(nil), loaded)
+	return nil
+}
+
+func (k *recordKind[R]) newSection() snapshotSection {
+	return snapshotSection{
+		number: k.codec.Section,
+		capture: func(s *State) iter.Seq[record.Message] {
+			records := k.captureAll(s)
+			return func(yield func(record.Message) bool) {
+				buffers := new(record.MessageBuffers)
+				records(func(stored *R) bool { return yield(k.codec.Encode(stored, buffers)) })
+			}
+		},
+		load: func(s *State, encoded []byte) error {
+			loaded, err := k.codec.Decode(encoded)
+			if err != nil {
+				return err
+			}
+			return k.loadRecord(s, loaded)
+		},
+	}
+}
+
+func (k *recordKind[R]) appendValue(buffer []byte, value any, messages *record.MessageBuffers) []byte {
+	if value.(*R) == nil {
+		return buffer
+	}
+	return record.AppendMessage(buffer, k.codec.Encode(value.(*R), messages))
+}
+
+func (k *recordKind[R]) decodeValue(encoded []byte) (any, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	return k.codec.Decode(encoded)
+}
+
+// A NetworkTable reads the records of type R that networks contain.
+type NetworkTable[R any] struct{ kind *recordKind[R] }
+
+// GetNetworkTable panics unless R is a record whose kind has a table in each network.
+func GetNetworkTable[R any]() NetworkTable[R] {
+	for _, kind := range recordKinds {
+		if typed, matches := kind.(*recordKind[R]); matches && typed.getNetworkTable != nil {
+			return NetworkTable[R]{typed}
+		}
+	}
+	panic(fmt.Sprintf("no network has a table of %T", new(R)))
+}
+
+// Find returns nil if the network does not exist or has no such record.
+func (n NetworkTable[R]) Find(s *State, networkID, id uint64) *R {
+	if network := s.networksByID[networkID]; network != nil {
+		return collection.GetValue(n.kind.getNetworkTable(network), id)
+	}
+	return nil
+}
+
+// Iterate yields, in id order, the records of a network that exists.
+func (n NetworkTable[R]) Iterate(s *State, networkID uint64) iter.Seq[*R] {
+	return collection.IterateValues(n.kind.getNetworkTable(s.networksByID[networkID]))
+}
