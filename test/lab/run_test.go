@@ -4,10 +4,13 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/check/report"
 	"norvale.example/fabric/internal/lab/workload"
 )
@@ -72,4 +75,34 @@ func TestRunAndCheckFailOnViolation(t *testing.T) {
 	require.Contains(t, runFailingLab(t, "run", "--workload", directory, "--output-directory", directory, "--replicas", "1", relaxedTimeBounds), probe.Label)
 	require.Positive(t, readReport(t, directory).ViolationCount)
 	require.Contains(t, runFailingLab(t, "check", directory), probe.Label)
+}
+
+func TestRegionRunsWithTenantTokens(t *testing.T) {
+	t.Parallel()
+	workloadDirectory, outputDirectory := t.TempDir(), t.TempDir()
+	runLab(t, "generate", "region-cold-start", "--scale", "0.001", "--duration", "3s", "--output-directory", workloadDirectory)
+	w, err := workload.Load(workloadDirectory)
+	require.NoError(t, err)
+	w.Criteria.MaxHandshakeCount = 100 // A slow machine makes a switch dial again.
+	require.NoError(t, w.Save(workloadDirectory))
+	runLab(t, "run", "--workload", workloadDirectory, "--output-directory", outputDirectory, "--real-hosts", "6", "--tenant-tokens", relaxedTimeBounds)
+
+	actual := readReport(t, outputDirectory)
+	require.True(t, actual.Passed)
+	require.Equal(t, 24, actual.EmulatedHostCount)
+	require.GreaterOrEqual(t, actual.HandshakeCount, actual.EmulatedHostCount)
+	require.Positive(t, actual.Spans["0000-0010"].HalfOfSwitches.Count)
+	h, err := history.Load(outputDirectory)
+	require.NoError(t, err)
+	require.Greater(t, len(h.StatusReads), 9)
+	tenantChangeCount := 0
+	for _, transaction := range h.Transactions {
+		// Only the administrator has a queue.
+		if operation := transaction.Operations[0]; transaction.EventIndex != history.NoEvent &&
+			operation.Type == client.OperationRulePut && strings.HasPrefix(operation.Tenant, "busy-") {
+			require.Zero(t, transaction.QueueDelay)
+			tenantChangeCount++
+		}
+	}
+	require.Positive(t, tenantChangeCount)
 }

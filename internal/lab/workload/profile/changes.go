@@ -119,7 +119,7 @@ func (g *generator) drawPortDelete(n *network) (client.Operation, bool) {
 	if len(n.portNames) == 0 {
 		return client.Operation{}, false
 	}
-	return g.buildPortDelete(n, drawElement(g, n.portNames)), true
+	return g.releasePort(n, removeElement(g, &n.portNames)), true
 }
 
 func (g *generator) drawPortMove(n *network) (client.Operation, bool) {

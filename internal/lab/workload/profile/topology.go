@@ -227,6 +227,11 @@ func (n *network) buildPortCreate(name, host string, groups ...string) client.Op
 
 func (g *generator) buildPortDelete(n *network, name string) client.Operation {
 	n.portNames = slices.DeleteFunc(n.portNames, func(other string) bool { return other == name })
+	return g.releasePort(n, name)
+}
+
+// releasePort frees the address of a port that n.portNames no longer has, and returns its deletion.
+func (g *generator) releasePort(n *network, name string) client.Operation {
 	if address := g.model.FindPort(model.Latest, n.Tenant, name).IP; address.IsValid() {
 		n.freeAddresses = append(n.freeAddresses, address)
 	}
