@@ -35,6 +35,11 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 	// evictionRetryDelay is how long the accept loop pauses while the budget is exceeded. The kernel queues new connections.
 	evictionRetryDelay = time.Millisecond
+	// A handshake holds one of slotCount slots for at most slotTimeout, so stalled ones still leave 1,000 admissions a second.
+	slotCount   = 256
+	slotTimeout = 250 * time.Millisecond
+	// Switches spread their standbys over standbySpacing times the replica's streams.
+	standbySpacing     = 2 * time.Millisecond
 	limitCheckInterval = 250 * time.Millisecond
 	// Refused switches are told to return retrySpacing apart, after between minRetryDelay and protocol.MaxRetryDelay.
 	retrySpacing  = 250 * time.Microsecond
@@ -80,9 +85,13 @@ type Config struct {
 
 // An Acceptor admits the connections of one listener.
 type Acceptor struct {
-	config        Config
-	metrics       *metrics
-	scheduler     scheduler
+	config  Config
+	metrics *metrics
+	// processors limits computation. Without it, a reconnect storm puts thousands of goroutines ahead of Raft's in the run queue.
+	// The replica then loses its quorum, and more switches reconnect.
+	processors scheduler
+	// slots limits the handshakes in progress, so that priorities also hold while the switches or the network are the bottleneck.
+	slots         scheduler
 	descriptors   descriptorTable
 	currency      currencyMonitor
 	sampleLimiter *rate.Limiter
@@ -102,7 +111,7 @@ func New(config Config) *Acceptor {
 	a.config.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, hello.Conn.(*handshakeConnection).admit(hello.SupportedProtos)
 	}
-	a.scheduler.freeCount = (runtime.GOMAXPROCS(0) + 1) / 2
+	a.processors.freeCount, a.slots.freeCount = (runtime.GOMAXPROCS(0)+1)/2, slotCount
 	a.descriptors.setLimit(a.config.GetDescriptorLimit())
 	a.metrics = newMetrics(config.Registerer, a)
 	return a
@@ -146,7 +155,7 @@ func (a *Acceptor) acceptConnection(listener net.Listener) (*Connection, error) 
 	if err != nil {
 		return nil, err
 	}
-	c := &Connection{Conn: socket, Permit: Permit{scheduler: &a.scheduler}, acceptor: a, evicted: make(chan struct{})}
+	c := &Connection{Conn: socket, Permit: Permit{scheduler: &a.processors}, slot: Permit{scheduler: &a.slots}, acceptor: a, evicted: make(chan struct{})}
 	a.descriptors.add(c)
 	return c, nil
 }
@@ -187,6 +196,13 @@ func (a *Acceptor) runMonitors(ctx context.Context) {
 
 // IsCurrent reports whether the replica takes switches that have a stream.
 func (a *Acceptor) IsCurrent() bool { return a.currency.getGate(true) == nil }
+
+// GetStandbyDelay returns about how long a switch should wait before it opens or replaces a standby. Those handshakes are half
+// of a reconnect storm's, and none is urgent.
+func (a *Acceptor) GetStandbyDelay() time.Duration {
+	counts, _ := a.descriptors.getUsage()
+	return standbySpacing * time.Duration(counts[classHandshake]+counts[classStream])
+}
 
 // scheduleRetry returns when a refused switch should dial this replica again. The more are refused, the longer each waits.
 func (a *Acceptor) scheduleRetry() time.Duration {

@@ -73,7 +73,7 @@ func simulate(t *testing.T, test func(*testing.T, *fixture)) {
 				GetStartupDone: func() <-chan struct{} { return f.startupDone },
 			},
 		})
-		f.acceptor.scheduler.freeCount = 1
+		f.acceptor.processors.freeCount = 1
 		var serving sync.WaitGroup
 		serving.Go(func() { f.acceptor.Serve(t.Context(), listener, f.serveConnection) })
 		t.Cleanup(serving.Wait)
@@ -127,8 +127,10 @@ func (f *fixture) getCounts() [classCount]int {
 	return counts
 }
 
-func (f *fixture) holdPermit() *Permit {
-	permit := &Permit{scheduler: &f.acceptor.scheduler}
+// holdOnlySlot must precede the first connection.
+func (f *fixture) holdOnlySlot() *Permit {
+	f.acceptor.slots.freeCount = 1
+	permit := &Permit{scheduler: &f.acceptor.slots}
 	require.True(f.t, permit.tryAcquire())
 	return permit
 }
@@ -190,8 +192,9 @@ func (c *client) requireRefusal(t *testing.T, expectedReason string) {
 
 func TestHandshakesRunByPriority(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fixture) {
-		permit := f.holdPermit()
-		f.startClient(&protocol.AdmissionRequest{HostId: 5, IsStandby: true})
+		permit := f.holdOnlySlot()
+		f.startClient(&protocol.AdmissionRequest{HostId: 6, IsStandby: true})
+		f.startClient(&protocol.AdmissionRequest{HostId: 5, HasStream: true})
 		f.startClient(&protocol.AdmissionRequest{HostId: 4, Version: uint64(PriorityCurrent)})
 		abandoned := f.startClients(1, &protocol.AdmissionRequest{HostId: 9, Version: uint64(PriorityOutdated)})[0]
 		f.startClients(1, &protocol.AdmissionRequest{HostId: 3, Version: uint64(PriorityEmpty)})
@@ -202,15 +205,15 @@ func TestHandshakesRunByPriority(t *testing.T) {
 		require.Empty(t, f.listAdmitted())
 		require.True(t, (<-queued.statuses).IsFresh())
 		permit.Release()
-		time.Sleep(deliveryTime)
-		require.Equal(t, []uint64{2, 3, 0, 4, 5}, f.listAdmitted())
-		require.Equal(t, [classCount]int{classStandby: 1, classStream: 4}, f.getCounts())
+		time.Sleep(2 * deliveryTime)
+		require.Equal(t, []uint64{2, 3, 0, 4, 5, 6}, f.listAdmitted())
+		require.Equal(t, [classCount]int{classStandby: 1, classStream: 5}, f.getCounts())
 	})
 }
 
 func TestOverloadedReplicaRefusesBeforeTheHandshakeAndTakesTheProof(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fixture) {
-		permit := f.holdPermit()
+		permit := f.holdOnlySlot()
 		c, previousRelease := f.startClient(&protocol.AdmissionRequest{CommitProof: []byte("proof")}), f.startClient(nil)
 		time.Sleep(deliveryTime)
 		require.True(t, f.hasProof("proof"))
@@ -220,7 +223,7 @@ func TestOverloadedReplicaRefusesBeforeTheHandshakeAndTakesTheProof(t *testing.T
 		require.ErrorContains(t, previousRelease.err, "remote error: tls")
 		require.Empty(t, f.listAdmitted())
 		permit.Release()
-		require.Equal(t, 1, f.acceptor.scheduler.freeCount)
+		require.Equal(t, 1, f.acceptor.slots.freeCount)
 	})
 }
 
@@ -277,6 +280,7 @@ func (writeOnlyConnection) Read([]byte) (int, error) { return 0, io.EOF }
 
 func TestStalledHandshakesDoNotKeepSwitchesOut(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fixture) {
+		f.acceptor.slots.freeCount = 2
 		for range streamCapacity {
 			require.Error(t, tls.Client(writeOnlyConnection{f.dialSocket()}, f.credentials.NewClientConfig()).Handshake())
 		}

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// maxQueueDelay is how long a handshake waits for a processor. The switch then tries another replica.
-	maxQueueDelay = 3 * time.Second
-	// A queued switch gets a status after firstStatusDelay and then every protocol.QueueStatusInterval, so that it dials no other replica.
+	// maxQueueDelay is how long a handshake waits for a slot.
+	maxQueueDelay = 5 * time.Second
+	// A queued switch gets a status after firstStatusDelay and then every protocol.QueueStatusInterval, which shows that the replica still runs.
 	firstStatusDelay = 100 * time.Millisecond
 	// A deferred request is judged again after firstReviewDelay, and then after twice the previous delay.
 	firstReviewDelay = 500 * time.Millisecond
@@ -41,9 +41,11 @@ var errAbandoned = errors.New("the switch has closed the connection")
 // A Connection is the socket of one switch. Only the goroutine that serves it may call the methods that this type adds to tcp.Conn.
 type Connection struct {
 	tcp.Conn
+	// Permit is the right to compute. Its holder must release it before it waits for the network or a quorum.
 	Permit Permit
 
 	acceptor           *Acceptor
+	slot               Permit
 	descriptor         descriptor
 	hasRequestedStream bool
 	evicted            chan struct{} // Closed when the acceptor closes the socket.
@@ -61,6 +63,7 @@ func (c *Connection) AcceptTLS(ctx context.Context, transport net.Conn) (*tls.Co
 	err := server.Handshake()
 	handshake.isComputing = false
 	c.Permit.Release()
+	c.slot.Release()
 	if err == nil {
 		c.acceptor.metrics.handshakes.Inc()
 	}
@@ -188,10 +191,15 @@ func (h *handshakeConnection) admit(protocols []string) error {
 		delay := h.connection.acceptor.scheduleRetry()
 		h.sendStatus(&protocol.AdmissionStatus{Refusal: refusal.reason, RetryMilliseconds: uint32(delay.Milliseconds())})
 	}
-	if h.isComputing = err == nil; h.isComputing && h.hasSentStatus {
+	if err != nil {
+		return err
+	}
+	if h.hasSentStatus {
 		h.sendStatus(&protocol.AdmissionStatus{IsAdmitted: true})
 	}
-	return err
+	h.isComputing = true
+	time.AfterFunc(slotTimeout, h.connection.slot.Release)
+	return h.connection.Permit.Acquire(h.ctx, PriorityStarted)
 }
 
 func (h *handshakeConnection) waitForTurn() error {
@@ -204,10 +212,10 @@ func (h *handshakeConnection) waitForTurn() error {
 	if h.request.GetIsStandby() {
 		target = classStandby
 	}
-	if err := c.setClass(target); err != nil || c.Permit.tryAcquire() {
+	if err := c.setClass(target); err != nil || c.slot.tryAcquire() {
 		return err
 	}
-	return h.waitForPermit()
+	return h.waitForSlot()
 }
 
 // waitForSample is the deferral of a switch of 0.3.0, whose commit proof needs a handshake.
@@ -236,14 +244,22 @@ func (h *handshakeConnection) beginDeferral() error {
 	return err
 }
 
-func (h *handshakeConnection) waitForPermit() error {
-	c, priority := h.connection, PriorityEmpty
-	if h.request.GetIsStandby() {
-		priority = PriorityStandby
-	} else if h.request != nil {
-		priority = c.acceptor.config.Replica.GetPriority(h.request, c.GetSourceIP())
+func (h *handshakeConnection) getPriority() Priority {
+	switch request := h.request; {
+	case request == nil:
+		return PriorityEmpty
+	case request.IsStandby:
+		return PriorityStandby
+	case request.HasStream && request.StalenessMilliseconds == 0:
+		return PriorityQueuedElsewhere
+	default:
+		return h.connection.acceptor.config.Replica.GetPriority(request, h.connection.GetSourceIP())
 	}
-	granted, deadline := c.Permit.request(priority), time.Now().Add(maxQueueDelay)
+}
+
+func (h *handshakeConnection) waitForSlot() error {
+	c := h.connection
+	granted, deadline := c.slot.request(h.getPriority()), time.Now().Add(maxQueueDelay)
 	for delay := firstStatusDelay; granted != nil; delay = min(protocol.QueueStatusInterval, time.Until(deadline)) {
 		select {
 		case <-granted:

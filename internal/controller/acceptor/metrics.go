@@ -42,7 +42,7 @@ func newMetrics(registerer prometheus.Registerer, a *Acceptor) *metrics {
 		return float64(capacity)
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fabric_acceptor_queue_length", Help: "Handshakes and resyncs that wait for a processor.",
-	}, func() float64 { return float64(a.scheduler.countWaiters()) })
+		Name: "fabric_acceptor_queue_length", Help: "Handshakes and resyncs that wait for their turn.",
+	}, func() float64 { return float64(a.slots.countWaiters() + a.processors.countWaiters()) })
 	return m
 }

@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// A Priority orders the waiters for a processor. A lower value goes first.
+// A Priority orders the waiters of a scheduler. A lower value goes first.
 type Priority int
 
 const (
@@ -18,21 +18,21 @@ const (
 	PriorityEmpty
 	// PriorityCurrent is for a switch whose table equals its target.
 	PriorityCurrent
+	// PriorityQueuedElsewhere is for a switch that waits for another replica too, and has no stream.
+	PriorityQueuedElsewhere
 	// PriorityStandby is for a connection that no switch needs yet.
 	PriorityStandby
 	priorityCount
 )
 
-// A scheduler is a semaphore with priorities for the computation of handshakes and resyncs. Without it, a reconnect storm puts
-// thousands of goroutines ahead of Raft's in the run queue. The replica then loses its quorum, and more switches reconnect.
+// A scheduler is a semaphore with priorities.
 type scheduler struct {
 	mutex     sync.Mutex
 	freeCount int // It is 0 while any queue has an element.
 	queues    [priorityCount]list.List
 }
 
-// A Permit is one goroutine's right to compute. Its holder must release it before it waits for the network or a quorum.
-// It is not safe for concurrent use.
+// A Permit is one connection's share of a scheduler. Only Release may be called concurrently with other methods.
 type Permit struct {
 	scheduler *scheduler
 	isHeld    bool

@@ -16,12 +16,15 @@ const (
 	// minImbalance keeps a small fabric from moving switches at all.
 	minImbalance     = 8
 	toleranceDivisor = 8
-	// failureDetectionDelay bounds the time from a switch's failover until the stream counts show the failure.
+	// failureDetectionDelay bounds the time between a switch's failover and the stream counts' showing the failure, in either order.
 	failureDetectionDelay = 3 * time.Second
 )
 
 func (r *Reconciler) getReplicaList() *protocol.ReplicaList {
-	return &protocol.ReplicaList{Addresses: slices.Sorted(maps.Values(r.config.Source.ListSwitchAddresses()))}
+	return &protocol.ReplicaList{
+		Addresses:                slices.Sorted(maps.Values(r.config.Source.ListSwitchAddresses())),
+		StandbyDelayMilliseconds: uint32(r.acceptor.GetStandbyDelay().Milliseconds()),
+	}
 }
 
 // sendReplicaList sends the current list, unless it equals the last one that the session was sent.
@@ -49,7 +52,15 @@ func (r *Reconciler) announceReplicas(announced *protocol.ReplicaList) *protocol
 	return current
 }
 
-// rebalance redirects a few switches to the replica that has the fewest. Only the maintenance goroutine calls it.
+// balanceState holds what rebalance has last seen. Only the maintenance goroutine uses it.
+type balanceState struct {
+	balancedTimes map[string]time.Time
+	// replicaCount is that of the running replicas, which last decreased at failureTime.
+	replicaCount int
+	failureTime  time.Time
+}
+
+// rebalance redirects a few switches to the replica that has the fewest.
 func (r *Reconciler) rebalance() {
 	if _, staleness := r.getStaleness(); staleness > heartbeatInterval {
 		return
@@ -58,8 +69,12 @@ func (r *Reconciler) rebalance() {
 	for _, replicaName := range r.config.Tracker.ListSilentReplicas(time.Now()) {
 		delete(streamCounts, replicaName)
 	}
-	r.balancedTimes = updateBalancedTimes(r.balancedTimes, streamCounts, addresses)
-	if address, count := planRedirects(streamCounts, addresses); count > 0 {
+	if len(streamCounts) < r.balance.replicaCount {
+		r.balance.failureTime = time.Now()
+	}
+	r.balance.replicaCount, r.balance.balancedTimes = len(streamCounts), updateBalancedTimes(r.balance.balancedTimes, streamCounts, addresses)
+	// Right after a failure, the counts lack the switches that have yet to fail over.
+	if address, count := planRedirects(streamCounts, addresses); count > 0 && time.Since(r.balance.failureTime) > failureDetectionDelay {
 		r.redirectSwitches(count, getMaxResidentCount(streamCounts), address)
 	}
 }
@@ -80,7 +95,7 @@ func updateBalancedTimes(previous map[string]time.Time, streamCounts map[string]
 
 // isDisplaced reports whether the switch has left another replica since that last had its share of the switches.
 func (r *Reconciler) isDisplaced(s *session) bool {
-	balancedTime, isMember := r.balancedTimes[s.previousAddress]
+	balancedTime, isMember := r.balance.balancedTimes[s.previousAddress]
 	return isMember && s.helloTime.After(balancedTime.Add(-failureDetectionDelay))
 }
 

@@ -127,7 +127,7 @@ type Reconciler struct {
 	// hasCompleteReports is set once Source.HasCompleteReports has returned true.
 	hasCompleteReports atomic.Bool
 
-	balancedTimes map[string]time.Time // The last result of updateBalancedTimes.
+	balance balanceState
 
 	mutex    sync.Mutex          // Guards standbys.
 	standbys map[uint64]*session // By host id: the connection that awaits a Hello.

@@ -52,8 +52,9 @@ func (a *Agent) buildRequest(s *stream, isStandby bool) *protocol.AdmissionReque
 	request := protocol.NewAdmissionRequest(a.state.Table, a.state.CommitProof, a.config.TunnelPort)
 	request.IsStandby = isStandby
 	s.claimsStream = !isStandby && time.Now().Before(a.replicas.getClaimEndTime(s.replica))
-	if request.HasStream = s.claimsStream; request.HasStream && !a.replicas.confirmedTime.IsZero() {
-		request.StalenessMilliseconds = uint32(min(time.Since(a.replicas.confirmedTime), time.Hour).Milliseconds())
+	request.HasStream = s.claimsStream
+	if request.HasStream && a.replicas.findStream(func(candidate *stream) bool { return candidate.hasMessage }) != nil {
+		request.StalenessMilliseconds = 1 + uint32(min(time.Since(a.replicas.confirmedTime), time.Hour).Milliseconds())
 	}
 	return request
 }
@@ -68,11 +69,12 @@ func (a *Agent) completeHandshake(s *stream, isStandby bool) error {
 	})
 }
 
-// recordStatus makes the switch wait for a current replica that has queued it. Any other must be followed by the next at once,
+// recordStatus gives a current replica that has queued the switch busyHedgeDelay. Any other must be followed by the next at once,
 // because each replica without a quorum needs the switch's commit proof.
 func (s *replicaSet) recordStatus(current *stream, status *protocol.AdmissionStatus) {
 	now := time.Now()
 	current.recordAnswer(now)
+	wasQueued := current.isWaiting && !current.isDeferred
 	current.isDeferred, current.isWaiting, current.hasWaited = status.IsDeferred, !status.IsAdmitted, true
 	switch {
 	case status.IsAdmitted:
@@ -83,13 +85,10 @@ func (s *replicaSet) recordStatus(current *stream, status *protocol.AdmissionSta
 		current.deadline = now.Add(protocol.DeferralTimeout)
 		s.identifyReplica(current, string(status.ReplicaId))
 		s.scheduleAttempt(0)
-	case status.IsFresh():
-		if !current.claimsStream {
-			s.closeWaitingAttempts(current)
-		}
-		s.scheduleAttempt(protocol.QueueStatusInterval + rejoinHedgeDelay)
-	default:
+	case !status.IsFresh():
 		s.scheduleAttempt(0)
+	case !wasQueued:
+		s.scheduleAttempt(busyHedgeDelay)
 	}
 }
 

@@ -105,18 +105,32 @@ func TestRefusedSwitchObeysTheRetryDelayAndSendsItsProofToEveryReplica(t *testin
 	})
 }
 
-func TestQueuedSwitchDialsNoOtherReplicaUntilItsOwnIsSilent(t *testing.T) {
+func TestQueuedSwitchKeepsItsTurnAndLaterJoinsTheOtherQueues(t *testing.T) {
 	runWithReplicas(t, true, func(t *testing.T, h *harness) {
 		h.setAllModes(modeBusy)
 		h.startAgent(t)
-		h.advanceClock(10 * time.Second)
+		h.advanceClock(busyHedgeDelay - time.Second/2)
 		require.Equal(t, 1, h.dialCount)
+		h.advanceClock(20 * time.Second)
+		require.Equal(t, 3, h.dialCount)
 		h.setAllModes(modeHealthy)
-		for address := range h.requests {
-			h.modes[address] = modePaused
-		}
-		h.advanceClock(protocol.QueueStatusInterval + rejoinHedgeDelay + 5*replicaTick)
+		h.advanceClock(5 * replicaTick)
 		require.True(t, h.agent.GetStatus().IsSynchronized)
+		require.Equal(t, 1, h.handshakeCount)
+	})
+}
+
+func TestStandbyWaitsForTheDelayOfTheReplica(t *testing.T) {
+	runWithReplicas(t, true, func(t *testing.T, h *harness) {
+		h.startAgent(t)
+		h.injectMessage(&protocol.ReplicaMessage{ReplicaList: &protocol.ReplicaList{StandbyDelayMilliseconds: 20_000}})
+		for range 2 {
+			dialCount := h.dialCount
+			h.advanceClock(9 * time.Second)
+			require.Equal(t, dialCount, h.dialCount)
+			h.requireStandbyAfter(t, 22*time.Second)
+			h.standbys[0].injected = []*protocol.ReplicaMessage{{Disconnect: new(protocol.Disconnect)}}
+		}
 	})
 }
 

@@ -25,7 +25,7 @@ const (
 	// rejoinHedgeDelay replaces hedgeDelay after an outage, when many switches may
 	// return at once and the bound is 5 s instead of 2 s.
 	rejoinHedgeDelay = 1500 * time.Millisecond
-	// busyHedgeDelay replaces hedgeDelay after a replica has admitted a switch that it had kept waiting.
+	// busyHedgeDelay replaces hedgeDelay once a replica has queued the switch, and again once it has admitted it.
 	busyHedgeDelay = 2500 * time.Millisecond
 	// transferHedgeDelay replaces hedgeDelay during a transfer, because a hedge that wins discards it.
 	transferHedgeDelay = time.Second

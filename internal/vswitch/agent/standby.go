@@ -39,6 +39,16 @@ func newStandbyState() standbyState {
 
 func (s *standbyState) scheduleStandby() { s.standbyTimer.Reset(s.standbyBackoff.NextBackOff()) }
 
+// setStandbyDelay takes the delay that a replica of a large fabric asks for, and postpones a standby that is not yet open.
+func (s *replicaSet) setStandbyDelay(delay time.Duration) {
+	delay = min(max(delay, minStandbyDelay), maxStandbyDelay)
+	s.standbyBackoff.InitialInterval = delay
+	if delay > minStandbyDelay && s.standby == nil && s.redirectTarget == nil {
+		s.standbyBackoff.Reset()
+		s.scheduleStandby()
+	}
+}
+
 func (s *standbyState) hasReadyStandby(target *replica) bool {
 	return s.standby != nil && s.standby.isStandbyReady && s.standby.replica == target
 }

@@ -206,6 +206,9 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 	if len(message.UpdateChunk) > 0 {
 		s.assembler.addChunk(s.table, message.UpdateChunk)
 	}
+	if list := message.ReplicaList; list != nil {
+		a.replicas.setStandbyDelay(time.Duration(list.StandbyDelayMilliseconds) * time.Millisecond)
+	}
 	switch {
 	case message.Delta != nil:
 		return a.handleDelta(s, message.Delta, message.GetRemainingFreshness() > 0)

@@ -18,7 +18,7 @@ import (
 const (
 	// MaxRetryDelay bounds the delay that a refusal asks for. It is below the 2 s for which a restarted replica awaits commit proofs.
 	MaxRetryDelay = 1800 * time.Millisecond
-	// QueueStatusInterval separates the statuses of a handshake that waits for a processor.
+	// QueueStatusInterval separates the statuses of a handshake that waits for its turn.
 	QueueStatusInterval = time.Second
 	// DeferralTimeout is when a switch renews a deferred request.
 	DeferralTimeout = 10 * time.Second

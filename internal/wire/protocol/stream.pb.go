@@ -475,7 +475,7 @@ type AdmissionRequest struct {
 	IsStandby bool   `protobuf:"varint,6,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	// Set if another replica still answers the switch.
 	HasStream bool `protobuf:"varint,7,opt,name=has_stream,json=hasStream,proto3" json:"has_stream,omitempty"`
-	// With has_stream: the time since the latest confirmation that such a replica has reported, or 0 if none has.
+	// With has_stream: the time since the latest confirmation that any replica has reported. 0 if no stream has had a message.
 	StalenessMilliseconds uint32 `protobuf:"varint,8,opt,name=staleness_milliseconds,json=stalenessMilliseconds,proto3" json:"staleness_milliseconds,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -568,7 +568,7 @@ func (x *AdmissionRequest) GetStalenessMilliseconds() uint32 {
 }
 
 // AdmissionStatus is sent, unencrypted, while the ClientHello of an AdmissionRequest gets no answer. With no field but the
-// staleness, the handshake waits for a processor.
+// staleness, the handshake waits for its turn.
 type AdmissionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in a ReplicaMessage.
@@ -1321,10 +1321,12 @@ func (x *PendingWrite) GetElapsedMilliseconds() uint32 {
 
 // ReplicaList has the stream addresses of the cluster's current replicas.
 type ReplicaList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The least time, on average, that the switch should wait before it opens or replaces a standby.
+	StandbyDelayMilliseconds uint32 `protobuf:"varint,2,opt,name=standby_delay_milliseconds,json=standbyDelayMilliseconds,proto3" json:"standby_delay_milliseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ReplicaList) Reset() {
@@ -1362,6 +1364,13 @@ func (x *ReplicaList) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *ReplicaList) GetStandbyDelayMilliseconds() uint32 {
+	if x != nil {
+		return x.StandbyDelayMilliseconds
+	}
+	return 0
 }
 
 // Disconnect is the last message of a stream that the replica ends deliberately.
@@ -2239,9 +2248,10 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"tunnel_mtu\x18\x04 \x01(\rR\ttunnelMtu\x12-\n" +
 	"\x12write_milliseconds\x18\x05 \x01(\rR\x11writeMilliseconds\"A\n" +
 	"\fPendingWrite\x121\n" +
-	"\x14elapsed_milliseconds\x18\x01 \x01(\rR\x13elapsedMilliseconds\"+\n" +
+	"\x14elapsed_milliseconds\x18\x01 \x01(\rR\x13elapsedMilliseconds\"i\n" +
 	"\vReplicaList\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"*\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12<\n" +
+	"\x1astandby_delay_milliseconds\x18\x02 \x01(\rR\x18standbyDelayMilliseconds\"*\n" +
 	"\n" +
 	"Disconnect\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reasonJ\x04\b\x02\x10\x03\"\xf1\x01\n" +
