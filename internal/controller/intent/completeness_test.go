@@ -154,6 +154,20 @@ func TestFieldSetDoesNotOverflowSilently(t *testing.T) {
 	require.Panics(t, func() { allocateField(&used) })
 }
 
+func TestUpdateFieldsNamesNoLaterFieldAtLevel3(t *testing.T) {
+	type options struct {
+		Old int `json:"old"`
+		New int `json:"new"`
+	}
+	level3FieldCounts[reflect.TypeFor[options]()] = 1
+	defer delete(level3FieldCounts, reflect.TypeFor[options]())
+	for level, isAccepted := range map[int]bool{Level3: false, Level4: true} {
+		operation := &apitypes.Operation{UpdateFields: []string{"new"}}
+		_, err := selectUpdatedFields(&transaction{State: NewStateAtLevel(level)}, operation, options{}, new(options))
+		assert.Equal(t, isAccepted, err == nil, "level %d", level)
+	}
+}
+
 // The property tests cover only what the generator commits.
 func TestGeneratorCommitsEveryOperation(t *testing.T) {
 	isCommitted := map[string]bool{}

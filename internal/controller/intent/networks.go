@@ -114,7 +114,7 @@ func (t *transaction) updateNetwork(operation *apitypes.Operation) *Error {
 	if err != nil {
 		return err
 	}
-	if input, err = selectNetworkOptions(operation, network); err != nil {
+	if input, err = t.selectNetworkOptions(operation, network); err != nil {
 		return err
 	}
 	next := *network.Network

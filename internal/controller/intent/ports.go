@@ -197,7 +197,7 @@ func (t *transaction) regroupPort(operation *apitypes.Operation, port *Port) (er
 }
 
 func (t *transaction) updatePort(operation *apitypes.Operation, port *Port) *Error {
-	limits, err := selectUpdatedFields(operation, port.Limits, operation.Limits)
+	limits, err := selectUpdatedFields(t, operation, port.Limits, operation.Limits)
 	if err != nil {
 		return err
 	}

@@ -133,12 +133,13 @@ func (m modelTable) contradicts(operation apitypes.Operation, previous, current 
 // tables, and knows no intervals.
 func TestHostWithRevokedStateIsPending(t *testing.T) {
 	checkCounts := map[string]int{}
-	for seed := range uint64(25) {
+	kinds := []string{"tenant", "tenant_delete", "rule_delete", "host_fence", "host_decommission"}
+	for seed := uint64(0); seed < 25 || seed < 250 && len(checkCounts) < len(kinds); seed++ { // Some checks are rare.
 		generator, random := intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 1))
 		state, previous, tables := NewStateAtLevel(Level1), NewState(), map[uint64]modelTable{}
 		for index := range 800 {
 			command := generateCommand(generator)
-			if index == int(seed*16) {
+			if index == int(seed%25*16) {
 				command.Operations = raiseOperations
 			}
 			if _, err := state.Apply(command); err != nil {
@@ -157,7 +158,7 @@ func TestHostWithRevokedStateIsPending(t *testing.T) {
 			previous = current
 		}
 	}
-	for _, kind := range []string{"tenant", "tenant_delete", "rule_delete", "host_fence", "host_decommission"} {
+	for _, kind := range kinds {
 		require.Positive(t, checkCounts[kind], kind)
 	}
 }

@@ -77,7 +77,7 @@ func (t *transaction) checkTenant(operation *apitypes.Operation) *Error {
 }
 
 func (t *transaction) updateTenant(operation *apitypes.Operation) *Error {
-	quota, err := selectUpdatedFields(operation, t.tenant.Quota, operation.Quota)
+	quota, err := selectUpdatedFields(t, operation, t.tenant.Quota, operation.Quota)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
@@ -17,9 +18,14 @@ type networkOptions struct {
 	DNSServers []string `json:"dns_servers"`
 }
 
+// level3FieldCounts holds how many leading fields of each type update_fields can name at Level3.
+var level3FieldCounts = map[reflect.Type]int{
+	reflect.TypeFor[networkOptions](): 2, reflect.TypeFor[apitypes.PortLimits](): 4, reflect.TypeFor[apitypes.Quota](): record.Level3LimitCount,
+}
+
 // selectUpdatedFields returns current with the fields of input that the operation's update_fields names by their JSON
 // names. Without update_fields it returns input.
-func selectUpdatedFields[Value any](operation *apitypes.Operation, current Value, input *Value) (*Value, *Error) {
+func selectUpdatedFields[Value any](t *transaction, operation *apitypes.Operation, current Value, input *Value) (*Value, *Error) {
 	if operation.UpdateFields == nil {
 		return input, nil
 	}
@@ -30,6 +36,9 @@ func selectUpdatedFields[Value any](operation *apitypes.Operation, current Value
 	for field := range reflect.TypeFor[Value]().Fields() {
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
 		names = append(names, name)
+	}
+	if !t.HasLevel(Level4) {
+		names = names[:level3FieldCounts[reflect.TypeFor[Value]()]]
 	}
 	for _, name := range operation.UpdateFields {
 		index := slices.Index(names, name)
@@ -42,10 +51,10 @@ func selectUpdatedFields[Value any](operation *apitypes.Operation, current Value
 }
 
 // selectNetworkOptions is selectUpdatedFields for a network.
-func selectNetworkOptions(operation *apitypes.Operation, network *networkIndex) (*apitypes.Network, *Error) {
+func (t *transaction) selectNetworkOptions(operation *apitypes.Operation, network *networkIndex) (*apitypes.Network, *Error) {
 	input := *operation.Network
 	current := networkOptions{int(network.MTU), collection.MapSlice(network.DNSServers, netip.Addr.String)}
-	options, err := selectUpdatedFields(operation, current, &networkOptions{input.MTU, input.DNSServers})
+	options, err := selectUpdatedFields(t, operation, current, &networkOptions{input.MTU, input.DNSServers})
 	if err != nil {
 		return nil, err
 	}

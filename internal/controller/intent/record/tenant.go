@@ -55,14 +55,14 @@ func decodeTenant(m *storedpb.Tenant) *Tenant {
 	return tenant
 }
 
-// level3LimitCount is the number of fields of a quota that storedpb.Tenant names. It stores the later ones by their JSON names.
-const level3LimitCount = 6
+// Level3LimitCount is the number of fields of a quota that storedpb.Tenant names. It stores the later ones by their JSON names.
+const Level3LimitCount = 6
 
-// iterateLaterLimits yields the name and value of each field of the struct at quota, after the first level3LimitCount.
+// iterateLaterLimits yields the name and value of each field of the struct at quota, after the first Level3LimitCount.
 func iterateLaterLimits(quota any) iter.Seq2[string, reflect.Value] {
 	return func(yield func(string, reflect.Value) bool) {
 		fields := reflect.ValueOf(quota).Elem()
-		for index := level3LimitCount; index < fields.NumField(); index++ {
+		for index := Level3LimitCount; index < fields.NumField(); index++ {
 			if name, _, _ := strings.Cut(fields.Type().Field(index).Tag.Get("json"), ","); !yield(name, fields.Field(index)) {
 				return
 			}
