@@ -5,7 +5,8 @@ import "github.com/tidwall/btree"
 // recordKinds lists each kind after the kinds that its records refer to.
 var recordKinds = []kindDescriptor{hostKind, tenantKind, networkKind, portKind, ruleKind, peeringKind, tokenKind}
 
-// Each of the following tables belongs to one kind, whose descriptor returns it. The kind's writes maintain it, and forks copy it.
+// Each of the following tables belongs to one kind, whose descriptor returns it. The kind's writes then maintain it, and
+// forks copy it. A further index of a kind goes here too, and needs the descriptor's hooks for indexes.
 
 // sharedTables holds the records that any tenant's transaction may read. Use it through getSharedTables or observe.
 type sharedTables struct {

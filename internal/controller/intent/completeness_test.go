@@ -26,8 +26,6 @@ import (
 type testedKind interface {
 	checkHooks(t *testing.T)
 	dumpTables(s *State) []any
-	// fillTables adds one element to each table of the kind.
-	fillTables(shared *sharedTables, tenant *tenantIndex, network *networkIndex)
 }
 
 func (k *recordKind[R]) checkHooks(t *testing.T) {
@@ -68,29 +66,9 @@ func (k *recordKind[R]) dumpTables(s *State) []any {
 	return dump
 }
 
-func fillTable[Owner any, K collection.Key, V any](getTable func(*Owner) *btree.Map[K, V], owner *Owner) {
-	if getTable != nil {
-		getTable(owner).Set(*new(K), *new(V))
-	}
-}
-
-func (k *recordKind[R]) fillTables(shared *sharedTables, tenant *tenantIndex, network *networkIndex) {
-	fillTable(k.getSharedTable, shared)
-	fillTable(k.getSharedNameTable, shared)
-	fillTable(k.getTenantTable, tenant)
-	fillTable(k.getNetworkTable, network)
-}
-
 func TestEveryKindIsComplete(t *testing.T) {
-	shared, tenant, network := new(sharedTables), new(tenantIndex), new(networkIndex)
 	for _, kind := range recordKinds {
 		t.Run(kind.getName(), kind.(testedKind).checkHooks)
-		kind.(testedKind).fillTables(shared, tenant, network)
-	}
-	for _, tables := range []any{*shared, tenant.tenantTables, network.networkTables} {
-		for field, value := range reflect.ValueOf(tables).Fields() {
-			assert.False(t, value.IsZero(), "no kind in recordKinds returns the table %T.%s", tables, field.Name)
-		}
 	}
 	for field := range reflect.TypeFor[apitypes.Policy]().Fields() {
 		isListed := func(view *ResourceView) bool { return reflect.SliceOf(view.ItemType) == field.Type }
@@ -224,14 +202,20 @@ func TestPreparedGeneratedTransactionsEqualSerialOnes(t *testing.T) {
 	require.Greater(t, installedCount, 400)
 }
 
-func requireCopiedFields(t *testing.T, original, copied any) {
-	for field, value := range reflect.ValueOf(original).Elem().Fields() {
-		// An empty tree differs from its copy in no other field.
-		if value.Kind() == reflect.Struct && value.FieldByName("count").IsValid() && value.FieldByName("count").IsZero() {
-			continue
+// requireCopiedFields compares two values of one struct type.
+func requireCopiedFields(t *testing.T, original, copied reflect.Value) {
+	for field, value := range original.Fields() {
+		copiedValue := copied.FieldByIndex(field.Index)
+		switch {
+		case value.Kind() == reflect.Map:
+			require.Equal(t, value.Len(), copiedValue.Len(), "no kind copies %s.%s", original.Type(), field.Name)
+		case value.Kind() == reflect.Struct && strings.HasPrefix(field.Type.Name(), "Map["):
+			require.Equal(t, value.FieldByName("count").Int(), copiedValue.FieldByName("count").Int(), "no kind copies %s.%s", original.Type(), field.Name)
+		case value.Kind() == reflect.Struct:
+			requireCopiedFields(t, value, copiedValue)
+		default:
+			require.Equal(t, value.IsZero(), copiedValue.IsZero(), "no kind copies %s.%s", original.Type(), field.Name)
 		}
-		isCopied := value.IsZero() || !reflect.ValueOf(copied).Elem().FieldByIndex(field.Index).IsZero()
-		require.True(t, isCopied || value.Kind() == reflect.Map && value.Len() == 0, "no copyIndexes copies %T.%s", original, field.Name)
 	}
 }
 
@@ -244,9 +228,10 @@ func TestForkCopiesEveryIndexOfItsTenant(t *testing.T) {
 				continue
 			}
 			fork := state.ForkTenant(tenant.Name)
-			requireCopiedFields(t, tenant, fork.tenantsByID[tenant.ID])
+			requireCopiedFields(t, reflect.ValueOf(state.shared).Elem(), reflect.ValueOf(fork.fork.outside.shared).Elem())
+			requireCopiedFields(t, reflect.ValueOf(tenant).Elem(), reflect.ValueOf(fork.tenantsByID[tenant.ID]).Elem())
 			for _, network := range tenant.networks.Values() {
-				requireCopiedFields(t, network, fork.networksByID[network.ID])
+				requireCopiedFields(t, reflect.ValueOf(network).Elem(), reflect.ValueOf(fork.networksByID[network.ID]).Elem())
 			}
 		}
 	}

@@ -48,18 +48,20 @@ type recordKind[R any] struct {
 	countOwned func(*tenantIndex) int
 	// isConsistent checks what the other functions rely on, for a record from a snapshot. Its network and tenant may not exist.
 	isConsistent func(*State, *R) bool
-	// updateIndexes maintains the kind's further indexes inside the tenant, and copyIndexes copies those of a tenant or a network
+	// updateIndexes maintains the kind's further indexes inside the tenant, and copyIndexes copies all of them
 	// for a fork. A nil previous inserts and a nil next deletes, so swapping the arguments undoes a call.
 	updateIndexes func(s *State, previous, next *R)
 	copyIndexes   indexCopier
-	// updateSharedIndexes maintains those outside the tenant. For a prepared transaction it runs on the applier.
+	// updateSharedIndexes maintains those outside the tenant. For a prepared transaction it runs later, on the applier, so an
+	// operation must read them through getSharedTables.
 	updateSharedIndexes func(s *State, previous, next *R)
 	// markChanged tells the transaction which other table entries a write changes, and which hosts it awaits.
 	markChanged func(t *transaction, previous, next *R)
 }
 
-// An indexCopier has a function, or nil, for the indexes of a tenant and for those of a network.
+// An indexCopier has a function, or nil, for the further indexes in each of these structs.
 type indexCopier struct {
+	copyShared  func(destination, source *sharedTables)
 	copyTenant  func(destination, source *tenantIndex)
 	copyNetwork func(destination, source *networkIndex)
 }

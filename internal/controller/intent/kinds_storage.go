@@ -135,6 +135,9 @@ func copyTable[Owner any, K collection.Key, V any](getTable func(*Owner) *btree.
 func (k *recordKind[R]) copySharedTables(destination, source *sharedTables) {
 	copyTable(k.getSharedTable, destination, source)
 	copyTable(k.getSharedNameTable, destination, source)
+	if k.copyIndexes.copyShared != nil {
+		k.copyIndexes.copyShared(destination, source)
+	}
 }
 
 func (k *recordKind[R]) copyTenantTables(destination, source *tenantIndex) {

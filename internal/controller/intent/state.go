@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - Apply is deterministic. The package does no I/O of its own, reads no clock, and depends on no
-//     behavior that differs between Go releases (text.go).
+//     behavior that differs between Go releases (syntax/text.go).
 //   - At feature level 1, results and stored formats are those of the release of that level (level1.go).
 //   - A transaction takes the next version or changes no record.
 //   - Records are immutable. A write replaces the record, so a snapshot shares them with the state.

@@ -754,7 +754,7 @@ func (x *HistoryHeader) GetDiscardedVersion() uint64 {
 // A HistoryChunk holds the entries of consecutive versions. Each extends from its offset to the next.
 type HistoryChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 2 for HistoryEntry messages, or 1 for the encoding in intent/level1_history.go.
+	// 2 for HistoryEntry messages, or 1 for the encoding in intent/history/format1.go.
 	Format        uint32   `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	FirstVersion  uint64   `protobuf:"varint,2,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	Offsets       []uint32 `protobuf:"varint,3,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
