@@ -16,6 +16,7 @@ import (
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/platform/faultinject"
 	"norvale.example/fabric/internal/platform/wallclock"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -47,7 +48,7 @@ func Initialize(directory string, settings Settings, credentials ClusterCredenti
 		return err
 	}
 	state := intent.NewState()
-	state.RandomizeIDs(rand.Uint64())
+	state.RandomizeIDs(faultinject.OverrideIDSeed(rand.Uint64()))
 	return createCluster(directory, settings, newCluster{ClusterCredentials: credentials, tokenName: initialTokenName, state: state})
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/testbed"
+	"norvale.example/fabric/internal/platform/faultinject"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -88,7 +89,7 @@ func TestSwitchChangesNoSettingOfTheHost(t *testing.T) {
 func TestGuestDoesNotCarryOverToAnotherCluster(t *testing.T) {
 	for _, format := range []string{"format 1", "format 2"} {
 		t.Run(format, func(t *testing.T) {
-			f := startFixture(t)
+			f := startFixtureWithFixedIDs(t)
 			formerGuest, _ := f.startGuestPair()
 			require.NoError(t, f.Controller.Kill())
 			require.NoError(t, f.Switches[0].Kill())
@@ -108,7 +109,7 @@ func TestGuestDoesNotCarryOverToAnotherCluster(t *testing.T) {
 }
 
 func TestSwitchOfTheFormerClusterCannotReachTheNewOne(t *testing.T) {
-	f := startFixture(t)
+	f := startFixtureWithFixedIDs(t)
 	formerClient, formerServer := f.startGuestPair()
 	f.allowService("red", client.ProtocolICMP, 0)
 	require.NoError(t, f.Controller.Kill())
@@ -128,6 +129,15 @@ func TestSwitchOfTheFormerClusterCannotReachTheNewOne(t *testing.T) {
 		require.Zero(t, f.getWrittenFrameCount(formerServer, 1))
 		return f.getDropCount(1, "foreign_cluster") > 0
 	})
+}
+
+// startFixtureWithFixedIDs makes each cluster start with the same ids, as those of earlier releases did.
+func startFixtureWithFixedIDs(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.config.ProgramDirectory = testutil.BuildVariant(t, "faultinject", "-tags", "faultinject")
+	f.config.InitPrefix = []string{"env", faultinject.IDSeedVariable + "=1"}
+	f.startCluster()
+	return f
 }
 
 // createSecondCluster enrolls both hosts in a new cluster that has the tenant "blue". It starts no switch.

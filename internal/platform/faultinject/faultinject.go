@@ -12,6 +12,9 @@ import (
 // DirectoryVariable names the environment variable that holds a node's control directory.
 const DirectoryVariable = "FABRIC_FAULT_DIRECTORY"
 
+// IDSeedVariable names the environment variable that replaces the random seed of a new cluster's ids.
+const IDSeedVariable = "FABRIC_ID_SEED"
+
 // StopReadingFile names the file in a control directory that makes WaitBeforeRead block.
 const StopReadingFile = "stop-reading"
 

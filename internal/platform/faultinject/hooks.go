@@ -6,3 +6,6 @@ import "context"
 
 // WaitBeforeRead is called before a switch reads from its controller stream.
 func WaitBeforeRead(context.Context) {}
+
+// OverrideIDSeed lets a test give two clusters the same ids, as earlier releases did.
+func OverrideIDSeed(seed uint64) uint64 { return seed }

@@ -26,6 +26,7 @@ type FabricConfig struct {
 	// ProgramDirectory contains fabric-controller and fabric-switch.
 	ProgramDirectory string
 	// The prefixes precede the command lines, for example to set the CPU affinity.
+	InitPrefix       []string
 	ControllerPrefix []string
 	SwitchPrefixes   [2][]string
 	SwitchArguments  []string
@@ -67,7 +68,8 @@ func (b *Testbed) CreateFabric(ctx context.Context, config FabricConfig) (*Fabri
 
 func (f *Fabric) startController(ctx context.Context) error {
 	host, program, directory := f.testbed.Hosts[0], filepath.Join(f.config.ProgramDirectory, "fabric-controller"), f.getPath("controller")
-	if _, err := host.Run(program, "init", "--data-directory", directory, "--name", "controller", "--address", host.IP); err != nil {
+	arguments := []string{program, "init", "--data-directory", directory, "--name", "controller", "--address", host.IP}
+	if _, err := host.Run(slices.Concat(f.config.InitPrefix, arguments)...); err != nil {
 		return err
 	}
 	command := slices.Concat(f.config.ControllerPrefix, []string{program, "run", "--data-directory", directory})
