@@ -120,6 +120,17 @@ func TestQueuedSwitchKeepsItsTurnAndLaterJoinsTheOtherQueues(t *testing.T) {
 	})
 }
 
+func TestRefusedStandbyIsRarelyRetried(t *testing.T) {
+	runWithReplicas(t, true, func(t *testing.T, h *harness) {
+		h.startAgent(t)
+		h.setAllModes(modeFull)
+		h.advanceClock(10 * refusedStandbyDelay)
+		require.Less(t, h.dialCount, 35)
+		h.setAllModes(modeHealthy)
+		h.requireStandbyAfter(t, 2*refusedStandbyDelay)
+	})
+}
+
 func TestStandbyWaitsForTheDelayOfTheReplica(t *testing.T) {
 	runWithReplicas(t, true, func(t *testing.T, h *harness) {
 		h.startAgent(t)

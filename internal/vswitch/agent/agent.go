@@ -134,7 +134,7 @@ type Agent struct {
 	processResponseCount atomic.Uint64
 	// storeRetry runs while storeErr is set.
 	storeRetry    *time.Timer
-	grantRequests chan *protocol.SwitchMessage
+	grantRequests grantQueue
 
 	mutex sync.Mutex // Guards the fields below, and is held while a delta is applied.
 	state tablestore.State
@@ -159,7 +159,7 @@ type Agent struct {
 func New(config Config) *Agent {
 	a := &Agent{config: config, state: config.Stored, replicas: replicaSet{timer: config.Timer, isStatic: config.UseStaticReplicas}}
 	a.processID = 1 + rand.Uint64N(math.MaxUint64)
-	a.grantRequests = make(chan *protocol.SwitchMessage, maxQueuedGrantRequestCount)
+	a.grantRequests.signal = make(chan struct{}, 1)
 	a.storeRetry = time.NewTimer(storeRetryInterval)
 	if errors.Is(config.LoadErr, tablestore.ErrNotRemoved) {
 		a.storeErr = config.LoadErr

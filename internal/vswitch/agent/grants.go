@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"net/netip"
+	"sync"
 
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -27,11 +28,31 @@ func (a *Agent) handleGranteeConfirmation(confirmation *protocol.GranteeCheck) {
 	}
 }
 
+// A grantQueue takes memory only while it has messages, unlike a channel of that capacity.
+type grantQueue struct {
+	mutex    sync.Mutex
+	messages []*protocol.SwitchMessage
+	signal   chan struct{}
+}
+
 func (a *Agent) queueGrantMessage(message *protocol.SwitchMessage) {
+	queue := &a.grantRequests
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if len(queue.messages) < maxQueuedGrantRequestCount {
+		queue.messages = append(queue.messages, message)
+	}
 	select {
-	case a.grantRequests <- message:
+	case queue.signal <- struct{}{}:
 	default:
 	}
+}
+
+func (q *grantQueue) takeMessages() (messages []*protocol.SwitchMessage) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	messages, q.messages = q.messages, nil
+	return messages
 }
 
 func (a *Agent) sendGrantRequests(ctx context.Context) {
@@ -39,10 +60,12 @@ func (a *Agent) sendGrantRequests(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case request := <-a.grantRequests:
-			a.mutex.Lock()
-			s := a.replicas.getSynchronizedStream()
-			a.mutex.Unlock()
+		case <-a.grantRequests.signal:
+		}
+		a.mutex.Lock()
+		s := a.replicas.getSynchronizedStream()
+		a.mutex.Unlock()
+		for _, request := range a.grantRequests.takeMessages() {
 			if s != nil {
 				_ = s.sendMessage(request) // A write error reaches the stream's reader too.
 			}

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -15,6 +16,8 @@ const (
 	// switches that have no stream yet. The delay doubles with each failure, and is also the timeout of an attempt.
 	minStandbyDelay = 1500 * time.Millisecond
 	maxStandbyDelay = 30 * time.Second
+	// refusedStandbyDelay follows a refusal. Replicas that have no descriptors for standbys rarely get some soon.
+	refusedStandbyDelay = time.Minute
 	// heartbeatRequestTimeout is the time in which a replica must answer after another one has reported it as stalled.
 	heartbeatRequestTimeout = 100 * time.Millisecond
 )
@@ -64,12 +67,14 @@ func (s *standbyState) closeStandby() {
 
 // recordStandbyFailure follows every second failed attempt with one to the next replica, so that one stopped replica
 // delays no standby. A ready standby fails together with many others, which must not all be replaced at once.
-func (s *standbyState) recordStandbyFailure() {
+func (s *standbyState) recordStandbyFailure(cause error) {
 	wasReady := s.standby.isStandbyReady
 	s.closeStandby()
 	s.hasRetried = !wasReady && !s.hasRetried
-	if s.hasRetried {
+	if _, isRefused := errors.AsType[*protocol.RefusalError](cause); s.hasRetried {
 		s.standbyTimer.Reset(0)
+	} else if isRefused {
+		s.standbyTimer.Reset(refusedStandbyDelay/2 + rand.N(refusedStandbyDelay))
 	}
 }
 

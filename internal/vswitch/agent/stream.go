@@ -62,7 +62,7 @@ func (a *Agent) runStream(s *stream, sendFirstMessage func(*stream) error) {
 	a.mutex.Lock()
 	defer a.unlock()
 	if s == a.replicas.standby {
-		a.replicas.recordStandbyFailure()
+		a.replicas.recordStandbyFailure(err)
 		if s.isDeferred { // Its replica may have restarted, and then needs the commit proof again.
 			a.replicas.scheduleAttempt(0)
 		}
