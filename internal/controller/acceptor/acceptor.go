@@ -39,7 +39,7 @@ const (
 	slotCount   = 256
 	slotTimeout = 250 * time.Millisecond
 	// Switches spread their standbys over standbySpacing times the replica's streams.
-	standbySpacing     = 2 * time.Millisecond
+	standbySpacing     = time.Millisecond
 	limitCheckInterval = 250 * time.Millisecond
 	// Refused switches are told to return retrySpacing apart, after between minRetryDelay and protocol.MaxRetryDelay.
 	retrySpacing  = 250 * time.Microsecond

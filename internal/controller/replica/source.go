@@ -109,7 +109,7 @@ func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.He
 			s.hasFormerSwitchDialed.Store(true)
 		}
 		return reconciler.Registered
-	case s.state.IsRetired(machine, hello.Version), s.state.IsDecommissioned(machine) && !s.isFromLaterRestore(hello.CommitProof):
+	case s.wasDeclaredStopped(machine, hello.Version, hello.CommitProof):
 		if hello.Version > s.state.Version() {
 			return reconciler.RetiredIfCurrent
 		}
