@@ -18,6 +18,7 @@ const (
 	localReplies
 	cacheHits
 	cacheMisses
+	unansweredProbes
 	// firstDrop starts one counter per flowtable.DropReason. Those of newDropCounter follow.
 	firstDrop
 
@@ -49,6 +50,7 @@ func listFixedCounterNames() []string {
 		tunneledPackets:  "tunneled_packets",
 		localReplies:     "local_replies",
 		cacheHits:        "cache_hits",
+		unansweredProbes: "unanswered_probes",
 		cacheMisses:      "cache_misses",
 	}
 	for reason := range flowtable.DropReasonCount {
@@ -110,6 +112,7 @@ func (d *Datapath) GetStatistics() Statistics {
 	statistics := Statistics{Counters: make(map[string]uint64), Drops: make(map[string]uint64)}
 	var totals counterValues
 	totals[dropSocketQueue], totals[dropQdisc] = d.countSocketDrops(), d.underlay.CountQdiscDrops()
+	totals[unansweredProbes] = d.underlay.Prober.CountUnansweredProbes()
 	d.addTrackingStatistics(&statistics, &totals)
 	for _, current := range d.workers {
 		statistics.CachedFlowCount += current.counters.addPublished(&totals)

@@ -65,9 +65,18 @@ func (w *worker) trackFrame(f *frame, result *flowcache.Result) {
 		verdict := w.trackConnection(f, result)
 		if verdict == conntrack.Allowed && w.trackedPacket.IsInWindow {
 			w.sendRun.startRun(f, result)
+		} else if verdict == conntrack.Denied && w.isResetOfUnknownConnection(f, result) {
+			verdict = conntrack.AllowedAsReply
 		}
 		w.applyVerdict(f, result, verdict)
 	}
+}
+
+// isResetOfUnknownConnection reports whether f, which trackConnection has just denied, may answer a connection that this host has lost,
+// as in a reboot. Such a reset is only tunneled. The initiator's host delivers it if it is a valid reply by its own entry and rules.
+func (w *worker) isResetOfUnknownConnection(f *frame, result *flowcache.Result) bool {
+	return f.header.TCPFlags&(packet.FlagRST|packet.FlagSYN) == packet.FlagRST && w.trackedPacket.RecordHint == 0 &&
+		result.IsReverseAllowed && result.IsOnlyTunneled()
 }
 
 // trackConnection combines the stateless verdicts with connection state.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -255,6 +256,27 @@ func TestCutConnectionStaysCutWithoutItsEntry(t *testing.T) {
 	c := tcpConnection{fixture: f, clientPort: 1000}
 	require.True(t, c.sendData(f.server))
 	require.False(t, c.sendData(f.client))
+}
+
+func TestResetOfHostWithoutEntryIsEvaluatedByTheInitiatorsHost(t *testing.T) {
+	f := startFixture(t)
+	f.putEntries(serviceRule.Encode())
+	open, outOfWindow, revoked := f.openTCP(1000), f.openTCP(1001), f.openTCP(1002)
+	unknown := &tcpConnection{fixture: f, clientPort: 1003}
+	outOfWindow.serverSequence += 1 << 30
+	f.hosts[1].connections.RemoveEntries(0, func(*conntrack.Key) bool { return true })
+	reset := layers.TCP{RST: true}
+	require.False(t, open.sendSegment(f.server, layers.TCP{ACK: true}, 0))
+	require.False(t, outOfWindow.sendSegment(f.server, reset, 0))
+	require.False(t, unknown.sendSegment(f.server, reset, 0))
+	require.True(t, open.sendSegment(f.server, reset, 0))
+	require.Zero(t, f.hosts[1].connections.Len())
+
+	f.hosts[0].deleteEntry(serviceRule.Encode())
+	require.False(t, revoked.sendSegment(f.server, reset, 0), "only the initiator's host knows of the revocation")
+	f.hosts[0].putEntries(serviceRule.Encode())
+	f.hosts[1].deleteEntry(serviceRule.Encode())
+	require.False(t, revoked.sendSegment(f.server, reset, 0), "only the sender's host knows of it")
 }
 
 func TestResetDuringMigrationClosesOnBothHosts(t *testing.T) {

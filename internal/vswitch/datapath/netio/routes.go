@@ -39,12 +39,14 @@ func LoadReversePaths(localAddress netip.Addr, deviceNames []string) (*ReversePa
 			return nil, err
 		}
 	}
+	usesNextHopIDs := false
 	err := netlink.RouteListFilteredIter(netlink.FAMILY_V4, new(netlink.Route), netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
 		destination, _ := netip.ParsePrefix(route.Dst.String())
 		if route.Type == unix.RTN_LOCAL && destination.Contains(localAddress) {
 			paths.trustedDevices = append(paths.trustedDevices, route.LinkIndex)
 		} else if route.Type == unix.RTN_UNICAST && len(deviceNames) == 0 {
 			paths.addRoute(destination, &route)
+			usesNextHopIDs = usesNextHopIDs || route.LinkIndex == 0 && len(route.MultiPath) == 0
 		}
 		return true
 	})
@@ -52,14 +54,23 @@ func LoadReversePaths(localAddress netip.Addr, deviceNames []string) (*ReversePa
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return nil, fmt.Errorf("list routes: %w", err)
 	}
+	if usesNextHopIDs {
+		if err := visitNextHopRoutes(paths.addDevice); err != nil {
+			return nil, err
+		}
+	}
 	return paths, nil
 }
 
 func (p *ReversePaths) addRoute(destination netip.Prefix, route *netlink.Route) {
-	p.routes[deviceRoute{route.LinkIndex, destination}] = true
+	p.addDevice(destination, route.LinkIndex)
 	for _, nextHop := range route.MultiPath {
-		p.routes[deviceRoute{nextHop.LinkIndex, destination}] = true
+		p.addDevice(destination, nextHop.LinkIndex)
 	}
+}
+
+func (p *ReversePaths) addDevice(destination netip.Prefix, deviceIndex int) {
+	p.routes[deviceRoute{deviceIndex, destination}] = true
 	if !slices.Contains(p.prefixLengths, destination.Bits()) {
 		p.prefixLengths = append(p.prefixLengths, destination.Bits())
 	}
@@ -72,7 +83,7 @@ func (p *ReversePaths) IsFeasible(source [4]byte, deviceIndex int) bool {
 	})
 }
 
-// WatchRoutes calls onChange after each change of a device or an IPv4 route, until ctx ends.
+// WatchRoutes calls onChange after each change of a device, an IPv4 route or a next hop, until ctx ends.
 func WatchRoutes(ctx context.Context, onChange func()) error {
-	return watchGroups(ctx, unix.RTMGRP_LINK|unix.RTMGRP_IPV4_ROUTE, onChange)
+	return watchGroups(ctx, unix.RTMGRP_LINK|unix.RTMGRP_IPV4_ROUTE|1<<(unix.RTNLGRP_NEXTHOP-1), onChange)
 }

@@ -51,6 +51,8 @@ type Path struct {
 	mtu         atomic.Int32
 	hasAnswered atomic.Bool
 	isMeasured  atomic.Bool
+	// isSilent means that the last measurement got no answer.
+	isSilent atomic.Bool
 	// hasSentRequest exempts the next measurement from the backoff.
 	hasSentRequest     atomic.Bool
 	isRecheckScheduled atomic.Bool
@@ -81,13 +83,17 @@ func (p *Path) updateMTU(routeMTU int) {
 
 // A Prober measures paths. It is safe for concurrent use.
 type Prober struct {
+	// OnSilence, if set before the first measurement, is called when a peer stops answering, or does not answer at first.
+	OnSilence func(peer netio.Address)
+
 	underlay        Underlay
 	sourcePortCount int
 	ctx             context.Context
 	cancel          context.CancelFunc
 	running         sync.WaitGroup
 	// recheckCount is the number of paths with isRecheckScheduled.
-	recheckCount atomic.Int32
+	recheckCount    atomic.Int32
+	unansweredCount atomic.Uint64
 
 	mutex sync.Mutex
 	paths map[netio.Address]*Path
@@ -166,6 +172,9 @@ func (p *Prober) recheckPath(path *Path) {
 	}
 }
 
+// CountUnansweredProbes returns the number of measurements in which no probe was answered.
+func (p *Prober) CountUnansweredProbes() uint64 { return p.unansweredCount.Load() }
+
 // HandleRequest measures the path to a peer that has never answered, because its request shows that it runs now.
 func (p *Prober) HandleRequest(peer netio.Address) {
 	p.mutex.Lock()
@@ -228,6 +237,7 @@ type measurement struct {
 	id              uint64
 	sourcePortIndex int
 	replies         chan int
+	hasAnswer       bool
 }
 
 func (m *measurement) measurePath() {
@@ -246,6 +256,18 @@ func (m *measurement) measurePath() {
 	}
 	// A probe may have caused an ICMP error, after which the kernel fragments the next ones.
 	path.updateMTU(underlay.GetRouteMTU(path.Peer))
+	m.recordSilence()
+}
+
+func (m *measurement) recordSilence() {
+	wasSilent := m.path.isSilent.Swap(!m.hasAnswer)
+	if m.hasAnswer || m.prober.ctx.Err() != nil {
+		return
+	}
+	m.prober.unansweredCount.Add(1)
+	if !wasSilent && m.prober.OnSilence != nil {
+		m.prober.OnSilence(m.path.Peer)
+	}
 }
 
 // runRound is a roundFunc. The probes share a route and stay in order, so the answer to the last one ends the round.
@@ -263,6 +285,7 @@ func (m *measurement) runRound(lengths []int) (largestAnswered int) {
 	for {
 		select {
 		case length := <-m.replies:
+			m.hasAnswer = true
 			m.path.hasAnswered.Store(true)
 			m.path.silentRecheckCount.Store(0)
 			largestAnswered = max(largestAnswered, length)

@@ -9,7 +9,7 @@ const (
 	// Random loss drops those two probes alike, so it is not mistaken for a smaller MTU.
 	confirmationCount = 5
 	maxRoundCount     = 24
-	// maxSilentRoundCount ends the search for a peer that is down, or too old to answer.
+	// maxSilentRoundCount ends the search for a peer that is down.
 	maxSilentRoundCount = 2
 )
 

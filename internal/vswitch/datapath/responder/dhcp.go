@@ -17,8 +17,9 @@ import (
 const (
 	dhcpServerPort = dhcpv4.ServerPort
 	leaseDuration  = 12 * time.Hour
-	// maxRouteCount keeps a reply within the 576 bytes that every client accepts.
-	// The default route covers the remaining peers.
+	// minReplyLimit is the IP length that every client accepts (RFC 2131, section 2).
+	minReplyLimit = 576
+	// maxRouteCount fits minReplyLimit unless the request has long options. The default route covers the remaining peers.
 	maxRouteCount = 20
 )
 
@@ -64,14 +65,37 @@ func (r *Request) answerDHCP(buffer, payload []byte) []byte {
 		SourceMAC: flowtable.GatewayMAC, DestinationMAC: packet.GetSourceMAC(r.Frame),
 		SourceIP: [4]byte(offered.gateway), DestinationIP: offered.address.As4(),
 	}
-	if request.IsBroadcast() || replyType == dhcpv4.MessageTypeNak {
+	// RFC 2131, section 4.1.
+	if hasAddress := !request.ClientIPAddr.IsUnspecified(); replyType == dhcpv4.MessageTypeNak || request.IsBroadcast() && !hasAddress {
 		addresses.DestinationMAC, addresses.DestinationIP = broadcastMAC, broadcastIP
+	} else if hasAddress {
+		addresses.DestinationIP = [4]byte(request.ClientIPAddr.To4())
 	}
-	encoded := reply.ToBytes()
-	if packet.IPv4HeaderSize+packet.UDPHeaderSize+len(encoded) > r.MaxMTU {
-		return nil // The reply echoes options of the request, such as the client identifier.
+	requestedLimit, _ := request.MaxMessageSize()
+	encoded := encodeReply(reply, min(max(int(requestedLimit), minReplyLimit), r.MaxMTU)-packet.IPv4HeaderSize-packet.UDPHeaderSize)
+	if encoded == nil {
+		return nil
 	}
 	return addresses.AppendUDP(buffer, dhcpv4.ServerPort, dhcpv4.ClientPort, encoded)
+}
+
+// encodeReply omits the last routes to peers until reply has at most maxSize bytes. It returns nil if
+// that does not suffice, because a reply echoes options of the request, such as the client identifier.
+func encodeReply(reply *dhcpv4.DHCPv4, maxSize int) []byte {
+	encoded := reply.ToBytes()
+	routes := reply.ClasslessStaticRoute()
+	for excess := len(encoded) - maxSize; excess > 0 && len(routes) > 1; {
+		excess -= len(dhcpv4.Routes(routes[len(routes)-2 : len(routes)-1]).ToBytes())
+		routes = slices.Delete(routes, len(routes)-2, len(routes)-1) // The last one is the default route.
+	}
+	if len(encoded) > maxSize && len(routes) > 0 {
+		reply.UpdateOption(dhcpv4.OptClasslessStaticRoute(routes...))
+		encoded = reply.ToBytes()
+	}
+	if len(encoded) > maxSize {
+		return nil
+	}
+	return encoded
 }
 
 func (r *Request) getLease() (lease, bool) {
@@ -92,6 +116,9 @@ func (l *lease) getReplyType(request *dhcpv4.DHCPv4) dhcpv4.MessageType {
 	case dhcpv4.MessageTypeInform:
 		return dhcpv4.MessageTypeAck
 	case dhcpv4.MessageTypeRequest:
+		if selected := request.ServerIdentifier(); selected != nil && !selected.Equal(l.gateway) {
+			return dhcpv4.MessageTypeNone
+		}
 		requested := request.RequestedIPAddress()
 		if requested == nil {
 			requested = request.ClientIPAddr // A renewal.

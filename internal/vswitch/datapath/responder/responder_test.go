@@ -113,6 +113,37 @@ func TestDHCPAcknowledgesOnlyThePortAddress(t *testing.T) {
 	}
 }
 
+func TestDHCPRequestForAnotherServerGetsNoAnswer(t *testing.T) {
+	for server, isAnswered := range map[string]bool{"10.0.0.1": true, "10.0.0.9": false} {
+		frame := buildDHCPFrame(t, dhcpv4.MessageTypeRequest, dhcpv4.WithOption(dhcpv4.OptServerIdentifier(net.ParseIP(server))))
+		require.Equal(t, isAnswered, answerFrame(buildTable(0), frame) != nil, server)
+	}
+}
+
+func TestDHCPReplyGoesToTheClientsAddress(t *testing.T) {
+	for _, test := range []struct {
+		messageType        dhcpv4.MessageType
+		clientIP, expected string
+	}{
+		{dhcpv4.MessageTypeDiscover, "0.0.0.0", "255.255.255.255"},
+		{dhcpv4.MessageTypeRequest, "10.0.0.2", "10.0.0.2"},
+		{dhcpv4.MessageTypeRequest, "10.0.0.7", "255.255.255.255"},
+		{dhcpv4.MessageTypeInform, "10.0.0.7", "10.0.0.7"},
+	} {
+		frame := buildDHCPFrame(t, test.messageType, dhcpv4.WithBroadcast(true), dhcpv4.WithClientIP(net.ParseIP(test.clientIP)))
+		require.Equal(t, test.expected, datapathtest.GetLayer[*layers.IPv4](answerFrame(buildTable(0), frame)).DstIP.String(), "%+v", test)
+	}
+}
+
+func TestDHCPReplyOmitsRoutesToFitTheClientsLimit(t *testing.T) {
+	table, longID := buildTable(200), dhcpv4.WithGeneric(dhcpv4.OptionClientIdentifier, make([]byte, 200))
+	routes := exchangeDHCP(t, table, dhcpv4.MessageTypeDiscover, longID).ClasslessStaticRoute()
+	require.Greater(t, len(routes), 1)
+	require.Equal(t, "0.0.0.0/0", routes[len(routes)-1].Dest.String())
+	frame := buildDHCPFrame(t, dhcpv4.MessageTypeDiscover, longID, dhcpv4.WithOption(dhcpv4.OptMaxMessageSize(1500)))
+	require.Greater(t, len(answerFrame(table, frame)), packet.EthernetHeaderSize+minReplyLimit)
+}
+
 // FuzzAnswer checks that gopacket decodes every reply, and that no reply offers another port's address.
 func FuzzAnswer(f *testing.F) {
 	f.Add(buildDHCPFrame(f, dhcpv4.MessageTypeDiscover))

@@ -1,6 +1,7 @@
 package underlay
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/testutil"
@@ -100,5 +102,28 @@ func TestRefusedGSOMessageIsSentAsFragments(t *testing.T) {
 			require.Equal(t, expected, length)
 			require.EqualValues(t, index, datagram[0])
 		}
+	})
+}
+
+func TestRouteByNextHopIDMakesItsDevicesFeasible(t *testing.T) {
+	datapathtest.RunInNamespace(t, func() {
+		datapathtest.RunScript(t, `echo 0 >/proc/sys/net/ipv4/nexthop_compat_mode; ip address add 192.0.2.1/32 dev lo
+			for index in 11 12 13; do
+				ip link add uplink$index index $index up type veth peer name peer$index index 1$index; ip link set peer$index up
+				ip nexthop add id $index dev uplink$index
+			done
+			ip nexthop add id 1 group 11/12; ip route add 192.0.2.0/24 nhid 1; ip route add 198.51.100.0/24 nhid 13`)
+		u, err := Open(Config{Address: netip.MustParseAddrPort("192.0.2.1:6081"), HasGuests: true, WorkerCount: 1, Logger: testutil.NewLogger(t)})
+		require.NoError(t, err)
+		var group errgroup.Group
+		ctx, cancel := context.WithCancel(t.Context())
+		u.FollowRoutes(ctx, &group)
+		for deviceIndex, expected := range map[int]bool{11: true, 12: true, 13: false} {
+			require.Equal(t, expected, u.AcceptsSource(resolvedPeer, deviceIndex), "deviceIndex=%d", deviceIndex)
+		}
+		datapathtest.RunScript(t, "ip nexthop replace id 1 group 12/13")
+		testutil.WaitUntil(t, "the filter follows the group", func() bool { return u.AcceptsSource(resolvedPeer, 13) && !u.AcceptsSource(resolvedPeer, 11) })
+		cancel()
+		require.NoError(t, errors.Join(group.Wait(), u.Close()))
 	})
 }

@@ -1,6 +1,8 @@
 package underlay
 
 import (
+	"net/netip"
+
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
@@ -19,6 +21,11 @@ func (s probeSender) GetRouteMTU(peer netio.Address) int {
 func (s probeSender) SendProbe(peer netio.Address, sourcePortIndex int, request packet.Probe) {
 	request.ReplyPort = s.underlay.config.Address.Port()
 	_ = s.underlay.sourcePorts[sourcePortIndex].SendTo(request.Encode(), peer) // A failed send is a lost probe.
+}
+
+func (u *Underlay) logSilentPeer(peer netio.Address) {
+	u.config.Logger.Warn("a peer answers no probe; its switch is down, or a firewall drops the UDP port of either tunnel address",
+		"peer", netip.AddrPortFrom(netip.AddrFrom4(peer.IP), peer.Port).String(), "tunnel_address", u.config.Address.String())
 }
 
 // ProbePeer starts a measurement of the path to peer, whose reply also shows the device that the peer's packets use.

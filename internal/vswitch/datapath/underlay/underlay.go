@@ -65,6 +65,7 @@ func Open(config Config) (*Underlay, error) {
 	u := &Underlay{config: config}
 	u.initialQdiscDropCount = u.CountQdiscDrops()
 	u.Prober = pathmtu.NewProber(probeSender{u}, SourcePortCount)
+	u.Prober.OnSilence = u.logSilentPeer
 	for _, step := range []func() error{u.openReceiveSockets, u.openSourcePorts, u.createFilter} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, u.Close())

@@ -1,0 +1,12 @@
+# no-reset-after-host-failure
+
+A server that booted again after its host's failure could not reset its former connections.
+
+- **Status:** fixed
+- **Found by:** an independent check of guests and hosts.
+- **Symptom:** Its resets were dropped as `ingress_denied`, so clients waited for their own timeout, about 15 minutes.
+- **Cause:** The server's host had lost its entries, so the reset was no reply there.
+- **Fix:** A switch tunnels a reset without an entry if its rules allow the opposite direction. It creates no entry. The initiator's host
+  delivers the reset only as a valid reply, by its own entry, windows and rules, so no revoked or reversed connection resumes.
+- **Cost:** Such a reset is dropped on the other host, and counted there. It is still dropped at once while the initiator migrates.
+- **Test:** `TestResetOfHostWithoutEntryIsEvaluatedByTheInitiatorsHost`.
