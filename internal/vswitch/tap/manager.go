@@ -17,8 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -26,6 +24,9 @@ import (
 
 // checkInterval is the time between retries, and between checks for departed guests, devices that are down and a new underlay MTU.
 const checkInterval = time.Second
+
+// linkCheckPauseFactor bounds the share of CPU time of the periodic checks, each of which lists all devices.
+const linkCheckPauseFactor = 100
 
 // Config configures a Manager.
 type Config struct {
@@ -75,6 +76,8 @@ type Manager struct {
 	// orphanIDs are the ports whose devices have another host id. They stay closed: a stopped switch may share the namespace.
 	orphanIDs []uint64
 	deviceMTU int
+	// linkCheckTime is the earliest time of a checkLinks that no notification has caused.
+	linkCheckTime time.Time
 	// hasMTUError keeps a lasting error from being logged at every check.
 	hasMTUError bool
 
@@ -128,47 +131,6 @@ func (p *Port) stopPolling() {
 	_ = p.poller.Remove(p.Device.FD()) // It fails only if the device was removed already.
 }
 
-// Start attaches to the devices of an earlier process, and creates the missing ones. It then maintains them in group until ctx ends.
-func (m *Manager) Start(ctx context.Context, group *errgroup.Group) {
-	m.reconcile()
-	m.coverDevices()
-	close(m.hasAdopted)
-	group.Go(func() error { m.run(ctx); return nil })
-	group.Go(func() error { return netio.WatchLinks(ctx, func() { daemon.SendSignal(m.linksChanged) }) })
-}
-
-// WaitForStart returns once Start has created the devices of the first table, or ctx ends. It is safe for concurrent use.
-func (m *Manager) WaitForStart(ctx context.Context) {
-	select {
-	case <-m.hasAdopted:
-	case <-ctx.Done():
-	}
-}
-
-// CheckDevices returns an error while a local port lacks its device. It is safe for concurrent use.
-func (m *Manager) CheckDevices() error {
-	select {
-	case <-m.hasAdopted:
-		return *m.lastErr.Load()
-	default:
-		return errors.New("the TAP devices have not been created yet")
-	}
-}
-
-// adoptRetainedDevices attaches to the devices of an earlier process whose ports have left.
-func (m *Manager) adoptRetainedDevices() {
-	portIDs, orphanIDs, err := m.opener.listOwnPorts(m.table.HostID())
-	m.orphanIDs = orphanIDs
-	for _, portID := range portIDs {
-		if m.ports[portID] == nil {
-			err = errors.Join(err, m.openDevice(portID))
-		}
-	}
-	if err != nil {
-		m.config.Logger.Error("cannot attach to the TAP devices of former ports", "error", err)
-	}
-}
-
 func (m *Manager) run(ctx context.Context) {
 	m.adoptRetainedDevices()
 	ticker := time.NewTicker(checkInterval)
@@ -186,7 +148,9 @@ func (m *Manager) run(ctx context.Context) {
 			for portID := range m.retained {
 				m.unchecked[portID] = true
 			}
-			m.checkLinks()
+			if !time.Now().Before(m.linkCheckTime) {
+				m.checkLinks()
+			}
 			m.deleteUnusedOrphans()
 		}
 		m.reconcile()
@@ -195,6 +159,8 @@ func (m *Manager) run(ctx context.Context) {
 
 // checkLinks restores the state, carrier, MTU and name of each device. The host filter finds a device by its name.
 func (m *Manager) checkLinks() {
+	start := time.Now()
+	defer func() { m.linkCheckTime = start.Add(linkCheckPauseFactor * time.Since(start)) }()
 	m.coverDevices()
 	activeNames, err := netio.ListActiveLinks(m.deviceMTU)
 	if err != nil {
@@ -227,7 +193,7 @@ func (m *Manager) reconcile() {
 		m.pending[portID] = true
 	}
 	m.table = table
-	m.updateMTU()
+	m.updateMTU(table)
 	for portID, port := range m.ports {
 		if port.hasFailed.Load() {
 			m.stopForwarding(portID)
@@ -249,8 +215,8 @@ func (m *Manager) reconcile() {
 	m.lastErr.Store(&lastErr)
 }
 
-func (m *Manager) updateMTU() {
-	mtu, err := m.config.UpdateMTU(m.table)
+func (m *Manager) updateMTU(table *flowtable.Table) {
+	mtu, err := m.config.UpdateMTU(table)
 	if mtu != m.deviceMTU {
 		m.deviceMTU = mtu
 		for _, devices := range []map[uint64]*Port{m.ports, m.retained} {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -27,6 +28,7 @@ type testHost struct {
 	t            *testing.T
 	currentTable atomic.Pointer[flowtable.Table]
 	deviceCount  atomic.Int64
+	stop         func()
 }
 
 // runWithManager calls test with a running Manager, in its own network namespace.
@@ -46,9 +48,12 @@ func runWithManager(t *testing.T, test func(host *testHost)) {
 		var group errgroup.Group
 		ctx, cancel := context.WithCancel(t.Context())
 		host.Start(ctx, &group)
+		host.stop = sync.OnceFunc(func() {
+			cancel()
+			require.NoError(t, errors.Join(group.Wait(), host.Close()))
+		})
 		test(host)
-		cancel()
-		require.NoError(t, errors.Join(group.Wait(), host.Close()))
+		host.stop()
 	})
 }
 
@@ -174,5 +179,31 @@ func TestLongQueueIsDiscardedWhole(t *testing.T) {
 		length, err := device.Read(make([]byte, 100))
 		require.NoError(t, err)
 		require.Zero(t, length)
+	})
+}
+
+func TestRestartResumesOwnDevicesBeforeItConfiguresThem(t *testing.T) {
+	runWithManager(t, func(host *testHost) {
+		const portCount = 30 // More than one batch of the host filter.
+		for portID := range byte(portCount) {
+			host.putEntries(host.newLocalPortEntry(1 + portID))
+		}
+		host.waitForDeviceCount(portCount)
+		host.stop()
+		datapathtest.RunScript(t, "ip link set fp1 txqueuelen 5; ip link set fp2 alias 'fabric-switch cluster 0000000000000000 host 9'")
+		restarted, err := NewManager(host.config)
+		require.NoError(t, err)
+		resumedIDs := restarted.resumeDevices()
+		require.Len(t, resumedIDs, portCount-1)
+		require.NotContains(t, resumedIDs, uint64(2))
+		host.waitForDeviceCount(portCount - 1)
+		require.Equal(t, portCount-1, strings.Count(datapathtest.RunScript(t, "nft list ruleset netdev"), "hook ingress"))
+		require.Contains(t, datapathtest.RunScript(t, "ip link show fp1"), "qlen 5")
+
+		restarted.reconcile()
+		restarted.configureResumedDevices(resumedIDs)
+		host.waitForDeviceCount(portCount)
+		require.Contains(t, datapathtest.RunScript(t, "ip link show fp1"), "qlen 1024")
+		require.NoError(t, restarted.Close())
 	})
 }

@@ -139,13 +139,17 @@ func (o *opener) getClusterAliasPrefix() string {
 	return fmt.Sprintf("%scluster %016x host ", aliasPrefix, o.config.ClusterID)
 }
 
+func (o *opener) getAlias(hostID uint64) string {
+	return o.getClusterAliasPrefix() + strconv.FormatUint(hostID, 10)
+}
+
 // listOwnPorts returns the ports for which an earlier process of the host left a device. orphanIDs are those whose
 // device has another host id of the cluster, as after the machine was retired and enrolled again.
 func (o *opener) listOwnPorts(hostID uint64) (portIDs, orphanIDs []uint64, err error) {
 	aliases, err := netio.ListTAPAliases()
 	host := strconv.FormatUint(hostID, 10)
 	for name, alias := range aliases {
-		isOwn := alias == o.getClusterAliasPrefix()+host || alias == format1AliasPrefix+host || o.inherited[name] != nil
+		isOwn := alias == o.getAlias(hostID) || alias == format1AliasPrefix+host || o.inherited[name] != nil
 		if portID, ok := parseDeviceName(name); ok && isOwn {
 			portIDs = append(portIDs, portID)
 		} else if ok && strings.HasPrefix(alias, o.getClusterAliasPrefix()) {
@@ -173,10 +177,14 @@ func (o *opener) openDevice(name string, hostID uint64, mtu int) (*netio.TAP, er
 		o.releaseDevice(name)
 		return nil, errors.Join(err, device.Close())
 	}
+	o.storeDevice(name, device)
+	return device, nil
+}
+
+func (o *opener) storeDevice(name string, device *netio.TAP) {
 	if err := daemon.StoreDescriptor(name, device.FD()); err != nil {
 		o.config.Logger.Warn("the TAP device will lose its carrier during a restart", "device", name, "error", err)
 	}
-	return device, nil
 }
 
 func (o *opener) configureDevice(name string, hostID uint64, mtu int) error {
@@ -188,10 +196,10 @@ func (o *opener) configureDevice(name string, hostID uint64, mtu int) error {
 		// Its switch was still running at start-up. The next attempt creates a new device.
 		return errors.Join(fmt.Errorf("device %q has the alias %q of another cluster", name, alias), netio.DeleteLink(name))
 	}
-	if err := o.filter.AddDevice(name); err != nil {
+	if err := o.filter.AddDevices(name); err != nil {
 		return err
 	}
-	return netio.ActivateLink(name, o.getClusterAliasPrefix()+strconv.FormatUint(hostID, 10), mtu)
+	return netio.ActivateLink(name, o.getAlias(hostID), mtu)
 }
 
 // releaseDevice removes the named device from the host filter and from systemd's store. No frame may be written to it afterwards.

@@ -111,7 +111,7 @@ func TestFramesOfOtherBridgePortReachHost(t *testing.T) {
 		datapathtest.RunScript(t, `ip link add bridge0 up address 02:00:00:00:00:02 type bridge; ip link set other up master bridge0
 			ip tuntap add tap0 mode tap; ip link set tap0 alias test master bridge0
 			ip address add 192.0.2.1/32 dev lo; for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`)
-		require.NoError(t, errors.Join(filter.AddDevice("tap0"), filter.CoverDevices("test")))
+		require.NoError(t, errors.Join(filter.AddDevices("tap0"), filter.CoverDevices("test")))
 		socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: 9})
 		require.NoError(t, err)
 		testutil.WaitUntil(t, "the host receives the datagram", func() bool {
@@ -165,7 +165,7 @@ func runWithRenamedDevice(t *testing.T, coveredScript, uncoveredScript string, c
 		defer filter.Close()
 		device, err := netio.OpenTAP("tap0")
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(filter.AddDevice("tap0"), netio.ActivateLink("tap0", "test", 1500)))
+		require.NoError(t, errors.Join(filter.AddDevices("tap0"), netio.ActivateLink("tap0", "test", 1500)))
 		datapathtest.RunScript(t, coveredScript+`; ip link set tap0 address 02:00:00:00:00:01
 			ip address add 192.0.2.1/32 dev lo; for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`)
 		require.NoError(t, filter.CoverDevices("test"))

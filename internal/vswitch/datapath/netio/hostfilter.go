@@ -27,6 +27,8 @@ const (
 	// arpInputHook is NF_ARP_IN.
 	arpInputHook   = 0
 	ipSourceOffset = 12
+	// maxBatchSize keeps the replies to one transaction within the netlink socket's default buffer.
+	maxBatchSize = 24
 )
 
 // A HostFilter keeps the frames that the switch writes to its TAP devices out of the host's IP and ARP
@@ -76,11 +78,19 @@ func OpenHostFilter(name string) (*HostFilter, error) {
 // Close removes the tables.
 func (f *HostFilter) Close() error { return f.connection.CloseLasting() }
 
-// AddDevice covers the named TAP device and every device on top of it.
-func (f *HostFilter) AddDevice(name string) error {
-	return f.addChain(nftables.Chain{
-		Name: name, Device: name, Table: f.deviceTable, Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityFirst,
-	}, markGuestFrame())
+// AddDevices covers the named TAP devices and every device on top of them.
+func (f *HostFilter) AddDevices(names ...string) error {
+	for batch := range slices.Chunk(names, maxBatchSize) {
+		for _, name := range batch {
+			queueChain(f.connection, nftables.Chain{
+				Name: name, Device: name, Table: f.deviceTable, Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityFirst,
+			}, markGuestFrame())
+		}
+		if err := f.connection.Flush(); err != nil {
+			return fmt.Errorf("add nftables chains %q: %w", batch, err)
+		}
+	}
+	return nil
 }
 
 func markGuestFrame() []expr.Any {
@@ -90,7 +100,7 @@ func markGuestFrame() []expr.Any {
 	}
 }
 
-// RemoveDevice undoes AddDevice, if it was called. The device need not exist any more.
+// RemoveDevice undoes AddDevices for one device, if it was called. The device need not exist any more.
 func (f *HostFilter) RemoveDevice(name string) error {
 	f.connection.DelChain(&nftables.Chain{Name: name, Table: f.deviceTable})
 	err := f.connection.Flush()
@@ -101,29 +111,46 @@ func (f *HostFilter) RemoveDevice(name string) error {
 }
 
 // CoverDevices drops the frames of the TAP devices whose alias has aliasPrefix, and of the devices on top of them, by device index.
-// On recent kernels the chain of AddDevice follows the name, so it does not mark the frames of a renamed device.
+// On recent kernels the chain of AddDevices follows the name, so it does not mark the frames of a renamed device.
 func (f *HostFilter) CoverDevices(aliasPrefix string) error {
 	current, err := listGuestDevices(aliasPrefix)
 	if err != nil {
 		return err
 	}
-	for _, index := range slices.AppendSeq(slices.Collect(maps.Keys(current)), maps.Keys(f.coveredDevices)) {
-		if current[index] == f.coveredDevices[index] {
-			continue
+	for _, isCovered := range []bool{true, false} {
+		if err := f.updateDeviceSets(current, isCovered); err != nil {
+			return err
 		}
-		updateSet := f.connection.SetDeleteElements
-		if current[index] {
-			updateSet = f.connection.SetAddElements
+	}
+	return nil
+}
+
+// updateDeviceSets adds the devices that only current has if isCovered, and otherwise deletes those that it lacks.
+func (f *HostFilter) updateDeviceSets(current map[int]bool, isCovered bool) (err error) {
+	included, excluded, updateSet := current, f.coveredDevices, f.connection.SetAddElements
+	if !isCovered {
+		included, excluded, updateSet = excluded, included, f.connection.SetDeleteElements
+	}
+	changed := slices.DeleteFunc(slices.Collect(maps.Keys(included)), func(index int) bool { return excluded[index] })
+	for batch := range slices.Chunk(changed, maxBatchSize) {
+		var elements []nftables.SetElement
+		for _, index := range batch {
+			elements = append(elements, nftables.SetElement{Key: binary.NativeEndian.AppendUint32(nil, uint32(index))})
 		}
 		for _, set := range f.deviceSets {
-			err = errors.Join(err, updateSet(set, []nftables.SetElement{{Key: binary.NativeEndian.AppendUint32(nil, uint32(index))}}))
+			err = errors.Join(err, updateSet(set, elements))
 		}
 		if err := errors.Join(err, f.connection.Flush()); err != nil {
-			return fmt.Errorf("update the nftables sets for device index %d: %w", index, err)
+			return fmt.Errorf("update the nftables sets for the device indexes %d: %w", batch, err)
 		}
-		f.coveredDevices[index] = current[index]
+		for _, index := range batch {
+			if isCovered {
+				f.coveredDevices[index] = true
+			} else {
+				delete(f.coveredDevices, index)
+			}
+		}
 	}
-	f.coveredDevices = current
 	return nil
 }
 
@@ -169,15 +196,19 @@ func (f *HostFilter) addChain(chain nftables.Chain, rules ...[]expr.Any) error {
 
 // commitChain adds chain to the transaction of connection, and commits it.
 func commitChain(connection *nftables.Conn, chain nftables.Chain, rules ...[]expr.Any) error {
+	queueChain(connection, chain, rules...)
+	if err := connection.Flush(); err != nil {
+		return fmt.Errorf("add nftables chain %q: %w", chain.Name, err)
+	}
+	return nil
+}
+
+func queueChain(connection *nftables.Conn, chain nftables.Chain, rules ...[]expr.Any) {
 	chain.Type = nftables.ChainTypeFilter
 	connection.AddChain(&chain)
 	for _, rule := range rules {
 		connection.AddRule(&nftables.Rule{Table: chain.Table, Chain: &chain, Exprs: rule})
 	}
-	if err := connection.Flush(); err != nil {
-		return fmt.Errorf("add nftables chain %q: %w", chain.Name, err)
-	}
-	return nil
 }
 
 func matchMetadata(key expr.MetaKey, value ...byte) []expr.Any {

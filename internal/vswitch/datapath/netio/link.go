@@ -127,9 +127,9 @@ func checkOriginalNameUnused(name string) error {
 	}
 }
 
-// WatchLinks calls onChange after each change of a device, until ctx ends.
+// WatchLinks calls onChange after each change of a device or its addresses, until ctx ends.
 func WatchLinks(ctx context.Context, onChange func()) error {
-	return watchGroups(ctx, unix.RTMGRP_LINK, onChange)
+	return watchGroups(ctx, unix.RTMGRP_LINK|unix.RTMGRP_IPV4_IFADDR|unix.RTMGRP_IPV6_IFADDR, onChange)
 }
 
 // watchGroups also calls onChange once it has subscribed, for the changes before that.

@@ -118,6 +118,9 @@ func (t *TAP) Read(buffer []byte) (int, error) {
 // DiscardQueuedFrames empties the queue. It fails if the device was deleted.
 func (t *TAP) DiscardQueuedFrames() error {
 	var truncated [64]byte
+	if length, err := t.Read(truncated[:]); length == 0 {
+		return err
+	}
 	maxFrameCount := tapQueueLength            // The bound is for a guest that keeps sending.
 	if link, err := t.findLink(); err == nil { // Read reports a deletion.
 		maxFrameCount = max(maxFrameCount, link.Attrs().TxQLen)
