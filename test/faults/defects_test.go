@@ -86,7 +86,7 @@ var defects = []defect{
 		profile: "miss-storm", expectedCheck: checker.CheckAllowedTraffic,
 	},
 	{
-		name: "no source MAC check", directory: "internal/wire/flowtable", function: "resolveLocalPath",
+		name: "no source MAC check", directory: "internal/wire/flowtable", function: "checkLocalSource",
 		code: `source, _ := t.GetLocalEndpoint(flow.SourcePortID)
 			altered := *flow
 			altered.SourceMAC, flow = source.MAC, &altered`,
