@@ -12,14 +12,15 @@ const (
 	// The smallest numbers of nearby switches with a delta in flight: of the wide classes, and of the narrow ones before classWide.
 	wideWindowSize   = 16 / shardCount
 	narrowWindowSize = 48 / shardCount
-	// See window.waitDivisor. Narrow deltas tolerate more queueing, so under contention the wide window shrinks first.
-	wideWaitDivisor, narrowWaitDivisor = 128, 4
 	// A delta of classPaced is sent only within the first pacedWindowSize slots of the wide window. Once due, it counts as wide.
 	pacedWindowSize = 4 / shardCount
-	// Narrow deltas that have waited for overloadDelay show an overload. An older wide delta then takes their slot, except at
-	// every narrowTurnPeriod-th turn.
+	// Narrow deltas are overloaded if they have waited for overloadDelay, and would also wait if they got every turn. An older wide
+	// delta then takes their slot, except at every narrowTurnPeriod-th turn. Without the second condition, the lost turns
+	// would sustain the wait for as long as any wide delta is late.
 	overloadDelay    = 25 * time.Millisecond
 	narrowTurnPeriod = 4
+	// maxNarrowExcess bounds the deltas after which a past overload has no effect.
+	maxNarrowExcess = 4096 / shardCount
 	// retryInterval is the time after which a backlog is examined again if no acknowledgment arrives.
 	retryInterval = 2 * time.Millisecond
 	// A switch that reports a slow disk, or whose last delta took slowRoundTrip, moves to a window of slowWindowSize. Enough of
@@ -31,6 +32,12 @@ const (
 	slowTierUnit  = 250 * time.Millisecond
 )
 
+// Narrow deltas tolerate more queueing, so under contention the wide window shrinks first.
+var (
+	narrowTolerance = delayTolerance{baseDelay: 4 * time.Millisecond, waitDivisor: 4}
+	wideTolerance   = delayTolerance{waitDivisor: 128}
+)
+
 // A scheduler decides which session gets a delta next. Each class is a FIFO queue. Narrow deltas are bounded by
 // a large window, and precede wide ones, which share a small window. A backlog then forms here, where a
 // narrow change can overtake a wide one, and not in the sockets, run queues or disks that switches share. The longer
@@ -39,6 +46,7 @@ type scheduler struct {
 	queues                   [classCount]sessionQueue
 	narrowWindow, wideWindow window
 	slowTiers                [slowTierCount]slowTier
+	narrowExcess             int // The length of a queue that takes every narrow request, and gets the turns of all classes.
 	narrowTurnCount          uint
 	signal                   chan struct{}
 	retryTimer               *time.Timer
@@ -110,12 +118,12 @@ func selectEarlier(a, b *queueEntry) *queueEntry {
 
 func newScheduler() *scheduler {
 	c := &scheduler{
-		narrowWindow: newWindow(narrowWindowSize, narrowWaitDivisor),
-		wideWindow:   newWindow(wideWindowSize, wideWaitDivisor),
+		narrowWindow: newWindow(narrowWindowSize, narrowTolerance),
+		wideWindow:   newWindow(wideWindowSize, wideTolerance),
 		signal:       make(chan struct{}, 1),
 	}
 	for index := range c.slowTiers {
-		c.slowTiers[index].window = newWindow(slowWindowSize, 0)
+		c.slowTiers[index].window = newWindow(slowWindowSize, delayTolerance{})
 	}
 	c.retryTimer = time.AfterFunc(retryInterval, c.signalSender)
 	return c
@@ -126,6 +134,9 @@ func (c *scheduler) requestDelta(s *session, class deltaClass, now time.Time) {
 		c.enqueueSession(s, class, now)
 	}
 	s.isRequested[class] = true
+	if class < classWide {
+		c.narrowExcess = min(c.narrowExcess+1, maxNarrowExcess)
+	}
 }
 
 func (c *scheduler) enqueueSession(s *session, class deltaClass, now time.Time) {
@@ -156,7 +167,8 @@ func (c *scheduler) findNext(now time.Time) (*queueEntry, *window) {
 	}
 	isWideEarlier := wide != nil && selectEarlier(narrow, wide) == wide
 	if narrow != nil && c.narrowWindow.hasFreeSlot() {
-		if isWideEarlier && now.Sub(narrow.dueTime) > overloadDelay && c.narrowTurnCount%narrowTurnPeriod != 0 {
+		isOverloaded := c.narrowExcess > narrowWindowSize && now.Sub(narrow.dueTime) > overloadDelay
+		if isWideEarlier && isOverloaded && c.narrowTurnCount%narrowTurnPeriod != 0 {
 			return wide, &c.narrowWindow
 		}
 		return narrow, &c.narrowWindow
@@ -191,7 +203,7 @@ func (c *scheduler) takeNext(now time.Time) *session {
 	}
 	s := entry.session
 	s.clearRequests()
-	s.isInFlight = true
+	s.isInFlight, c.narrowExcess = true, max(c.narrowExcess-1, 0)
 	s.slot.acquire(selectedWindow, entry.requestTime, now)
 	if selectedWindow == &c.narrowWindow {
 		c.narrowTurnCount++

@@ -296,3 +296,24 @@ func TestSpansOfARegionMeetTheirDeadlines(t *testing.T) {
 		}
 	}
 }
+
+// The switches take 60,000 deltas a second, which is enough for the narrow changes only. One pause makes those late.
+func TestNarrowChangesRecoverFromAPauseWhileWideOnesAreLate(t *testing.T) {
+	const serviceTime, pauseDuration = time.Second / 60_000, 200 * time.Millisecond
+	m := newSimulation(10_000)
+	pauseTime, idleTime := m.now.Add(300*time.Millisecond), m.now
+	m.getAcknowledgmentTime = func(uint64) time.Time {
+		idleTime = m.now.Add(max(idleTime.Sub(m.now), 0) + serviceTime)
+		if !pauseTime.IsZero() && m.now.After(pauseTime) {
+			pauseTime, idleTime = time.Time{}, idleTime.Add(pauseDuration)
+		}
+		return idleTime.Add(2 * simulationStep).Truncate(simulationStep)
+	}
+	for _, s := range m.sessions {
+		s.slot.minRoundTrip = 2 * simulationStep
+	}
+	actual := runRegionLoad(m, 2500*time.Millisecond)
+	t.Logf("p99=%v", actual)
+	require.Less(t, actual[18], 20*time.Millisecond)
+	require.Less(t, actual[16_000], time.Second)
+}
