@@ -30,7 +30,8 @@ Only the chosen design was built. The others were rejected by reasoning.
 - Each worker has its own socket on each source port. `SO_MEMINFO` gives their backlog, so workers share no state.
 - The worker sends a budget, and then measures. The limit is what the link drains in 2 ms, from 64 KiB to 4 MiB. The rate is
   measured only while the backlog is full, because a guest can inflate the rate of sending with packets that the kernel discards.
-- A link that takes a whole budget within 2 ms, and has no backlog afterwards, gets twice the budget, up to 1 MiB. Each measurement needs a flush, which ends GSO messages.
+- A measurement needs a flush, which ends GSO messages. So the worker measures after its own next flush once half of the budget is spent. A link that has no backlog then gets a budget
+  of 2 ms at the recent rate, up to 1 MiB. The first version measured only when the budget was spent, and lost in all four alternating runs with 64-byte packets, by 2 to 28% on a noisy machine.
 - While the backlog is full, frames wait in a second instance of the fair scheduler, which is charged with bytes. The first
   instance charges CPU time, so a tenant with TSO frames could have starved one with much local traffic.
 - A backlog that stands for 5 ms causes a check of its destinations: one datagram that requests the timestamp `SOF_TIMESTAMPING_TX_SCHED`. The kernel
@@ -63,5 +64,6 @@ No physical NIC was available.
 
 - In a qdisc without priorities, the host's packets wait for the limit plus one frame per worker: 5 ms at 200 Mbit/s. A qdisc that holds less than that still drops.
 - A worker treats all uplinks as one. Two workers do not share the link fairly with each other.
+- Packets that vanish without a backlog, as on a second and faster uplink, let a guest put 1 MiB into the qdisc at once.
 - Each newly found unresolved peer lets one more limit into the qdisc, at most every 5 ms.
 - The switch cannot protect the downlink. A queue in the physical switch is shared with the traffic that guests attract.

@@ -51,7 +51,7 @@ func newGeneveTunnel(w *worker, socket *netio.Socket) *geneveTunnel {
 
 func (t *geneveTunnel) getOverhead() int { return packet.GeneveOverhead }
 
-func (t *geneveTunnel) flush() { t.worker.uplink.Flush() }
+func (t *geneveTunnel) flush() { t.worker.uplink.Flush(t.worker.timer.now) }
 
 func (t *geneveTunnel) close() { t.worker.uplink.Close() }
 

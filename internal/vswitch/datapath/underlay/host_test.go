@@ -94,7 +94,7 @@ func TestRefusedGSOMessageIsSentAsFragments(t *testing.T) {
 		for index, length := range lengths {
 			uplink.Reserve(uplink.SelectRoute(netio.NewAddress(address), 0, 0b10, length, 0), length)[0] = byte(index)
 		}
-		uplink.Flush()
+		uplink.Flush(0)
 		for index, expected := range lengths {
 			datagram := make([]byte, 2000)
 			length, err := peer.Read(datagram)

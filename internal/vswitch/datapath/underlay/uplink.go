@@ -14,7 +14,7 @@ const (
 	// minBacklogLimit fits one GSO message, or 64 small packets.
 	minBacklogLimit = 64 << 10
 	maxBacklogLimit = 4 << 20
-	// maxBurstSize bounds the budget of a link that has drained each budget at once, as a virtual one does.
+	// maxBurstSize bounds the budget of a link that takes every packet at once, as a virtual one does.
 	maxBurstSize = 1 << 20
 	// messageOverhead approximates what the kernel charges for a message beyond its length.
 	messageOverhead = 1 << 10
@@ -126,8 +126,13 @@ func (l *Uplink) recordMessage(socketIndex int, peer netio.Address) {
 	}
 }
 
-// Flush sends all queued datagrams.
-func (l *Uplink) Flush() { l.sender.Flush() }
+// Flush sends all queued datagrams. It renews a budget that is half spent, because CanSend would otherwise end GSO messages early.
+func (l *Uplink) Flush(now time.Duration) {
+	l.sender.Flush()
+	if l.budget < l.grantedBudget/2 {
+		l.renewBudget(now)
+	}
+}
 
 // CanSend reports whether another frame may be sent. It may flush. After false, it is false until GetRetryTime.
 func (l *Uplink) CanSend(now time.Duration) bool { return l.budget > 0 || l.renewBudget(now) }
@@ -149,9 +154,10 @@ func (l *Uplink) renewBudget(now time.Duration) bool {
 	if l.releaseUnresolvedPackets(backlog, now) {
 		backlog = l.measureBacklog()
 	}
+	sentSize := l.grantedBudget - l.budget
 	l.budget = l.backlogLimit - backlog
-	if backlog == 0 && l.retryTime == 0 && elapsed < targetDelay {
-		l.budget = max(l.budget, min(2*l.grantedBudget, maxBurstSize))
+	if backlog == 0 {
+		l.budget = max(l.budget, min(int(time.Duration(sentSize)*targetDelay/max(elapsed, 1)), 2*l.grantedBudget, maxBurstSize))
 	}
 	l.backlog, l.measuredAt, l.grantedBudget, l.retryTime = backlog, now, l.budget, 0
 	if l.budget <= 0 {

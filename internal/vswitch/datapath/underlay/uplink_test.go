@@ -48,7 +48,7 @@ func (l *testUplink) stopLink(qdisc string) {
 func (l *testUplink) sendDatagram(peer netio.Address, flowHash uint32, tos uint8, length int) (isSent bool) {
 	if isSent = l.CanSend(l.now); isSent {
 		l.Reserve(l.SelectRoute(peer, flowHash, tos, length, l.now), length)
-		l.Flush()
+		l.Flush(l.now)
 	} else {
 		l.now = l.GetRetryTime()
 	}
@@ -112,7 +112,7 @@ func TestDSCPDoesNotSelectThePriority(t *testing.T) {
 				uplink.Reserve(uplink.SelectRoute(resolvedPeer, 0, tos, length, 0), length)
 			}
 		}
-		uplink.Flush()
+		uplink.Flush(0)
 		require.NoError(t, uplink.sourcePorts[0].SendTo(nil, resolvedPeer))
 		rules := datapathtest.RunScript(t, "nft list chain ip test output")
 		require.Contains(t, rules, fmt.Sprintf("meta priority none counter packets %d ", 2*tosCount))
@@ -129,6 +129,20 @@ func TestQdiscDropsAreCounted(t *testing.T) {
 		}
 		require.Positive(t, uplink.getQdiscState().Drops)
 		require.EqualValues(t, uplink.getQdiscState().Drops, (&Underlay{config: Config{HasGuests: true}}).CountQdiscDrops())
+	})
+}
+
+func TestBatchWithinHalfOfTheBudgetIsNeverFlushedEarly(t *testing.T) {
+	runWithLink(t, func(uplink *testUplink) {
+		require.True(t, uplink.CanSend(0))
+		for batchIndex := range time.Duration(100) {
+			for index := range uint32(200) {
+				require.Positive(t, uplink.budget)
+				uplink.Reserve(uplink.SelectRoute(resolvedPeer, index, 0, 100, 0), 100)
+			}
+			testutil.WaitUntil(t, "the link has taken the earlier batches", func() bool { return uplink.measureBacklog() == 0 })
+			uplink.Flush(batchIndex * time.Second)
+		}
 	})
 }
 
