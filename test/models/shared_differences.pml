@@ -11,6 +11,7 @@
  *   pass
  *   fail ReachesTarget -DDESIGN_IGNORE_LATER_UPDATES
  *   fail ReachesTarget -DDESIGN_USE_LATER_TARGET
+ *   fail ReachesTarget -DDESIGN_IGNORE_REVERTED_KEYS
  *   fail Recovers -DNO_BYPASS_AFTER_MISMATCH
  *   fail NotBlocked -DNO_CLAIM_TIMEOUT
  */
@@ -27,12 +28,13 @@ typedef Session { mtype phase = Disconnected; byte target, rejectionCount };
 Session sessions[SWITCH_COUNT];
 /* The cached difference writes cachedKeys with their values in cachedResult. */
 bool isCached, isCacheWrong, isClaimed;
-byte cachedKeys, cachedResult;
+byte cachedKeys, cachedResult, cachedVersion;
 
 #define self sessions[_pid]
 #define applyUpdate(state, keys, values) ((state) & ~(keys) | (values) & (keys))
 #define isInLog(first) (first <= self.target && states[first] == cachedResult)
 #define getChangedKeys(step) (step < self.target -> states[step] ^ states[step + 1] : 0)
+#define getKeysBetween(step) (step >= self.target && step < cachedVersion -> states[step] ^ states[step + 1] : 0)
 #ifdef DESIGN_USE_LATER_TARGET
 #define isResultInLog true
 #else
@@ -63,7 +65,7 @@ inline finishResync(isExempt) {
 }
 
 inline storeDifference(keys) {
-  isCached = true; cachedKeys = keys; cachedResult = states[self.target]; isClaimed = false;
+  isCached = true; cachedKeys = keys; cachedResult = states[self.target]; cachedVersion = self.target; isClaimed = false;
   isCacheWrong = (cachedKeys != (INSTALLED ^ cachedResult));
   printf("> switch %d has compared with version %d, isCacheWrong=%d\n", _pid, self.target, isCacheWrong)
 }
@@ -78,6 +80,13 @@ end:
        printf("> switch %d with target %d gets the shared difference\n", _pid, self.target);
        table = applyUpdate(applyUpdate(INSTALLED, cachedKeys, cachedResult), laterKeys, states[self.target]);
        finishResync(isCacheWrong) }
+  :: d_step { self.phase == Attached && isCached && sharesDifferences && cachedVersion > self.target ->
+       printf("> switch %d with target %d uses the keys of the difference to version %d\n", _pid, self.target, cachedVersion);
+#ifndef DESIGN_IGNORE_REVERTED_KEYS
+       cachedKeys = cachedKeys | getKeysBetween(0) | getKeysBetween(1);
+#endif
+       cachedResult = states[self.target]; cachedVersion = self.target;
+       table = applyUpdate(INSTALLED, cachedKeys, cachedResult); finishResync(isCacheWrong) }
 #ifdef NO_CLAIM_TIMEOUT
   :: d_step { self.phase == Attached && !usesCache && (!isClaimed || !sharesDifferences) -> isClaimed = true; self.phase = Comparing }
 #else

@@ -200,8 +200,13 @@ func (a *Acceptor) IsCurrent() bool { return a.currency.getGate(true) == nil }
 // GetStandbyDelay returns about how long a switch should wait before it opens or replaces a standby. Those handshakes are half
 // of a reconnect storm's, and none is urgent.
 func (a *Acceptor) GetStandbyDelay() time.Duration {
+	return standbySpacing * time.Duration(a.CountStreams())
+}
+
+// CountStreams includes the connections that await their handshake to become streams.
+func (a *Acceptor) CountStreams() int {
 	counts, _ := a.descriptors.getUsage()
-	return standbySpacing * time.Duration(counts[classHandshake]+counts[classStream])
+	return counts[classHandshake] + counts[classStream]
 }
 
 // scheduleRetry returns when a refused switch should dial this replica again. The more are refused, the longer each waits.

@@ -218,7 +218,7 @@ func TestOverloadedReplicaRefusesBeforeTheHandshakeAndTakesTheProof(t *testing.T
 		time.Sleep(deliveryTime)
 		require.True(t, f.hasProof("proof"))
 		c.requireRefusal(t, reasonOverloaded)
-		require.Len(t, c.statuses, int(maxQueueDelay/protocol.QueueStatusInterval))
+		require.Len(t, c.statuses, 1)
 		<-previousRelease.ended
 		require.ErrorContains(t, previousRelease.err, "remote error: tls")
 		require.Empty(t, f.listAdmitted())
@@ -285,7 +285,9 @@ func TestStalledHandshakesDoNotKeepSwitchesOut(t *testing.T) {
 			require.Error(t, tls.Client(writeOnlyConnection{f.dialSocket()}, f.credentials.NewClientConfig()).Handshake())
 		}
 		time.Sleep(maxHandshakeAge + deliveryTime)
-		f.startClients(5, new(protocol.AdmissionRequest))
+		for range 5 {
+			f.startClients(1, new(protocol.AdmissionRequest))
+		}
 		require.Equal(t, [classCount]int{classHandshake: streamCapacity - 5, classStream: 5}, f.getCounts())
 	})
 }

@@ -19,8 +19,8 @@ import (
 const (
 	// maxQueueDelay is how long a handshake waits for a slot.
 	maxQueueDelay = 5 * time.Second
-	// A queued switch gets a status after firstStatusDelay and then every protocol.QueueStatusInterval, which shows that the replica still runs.
-	firstStatusDelay = 100 * time.Millisecond
+	// A queued switch gets a status after statusDelay, so that it does not take the replica for paused.
+	statusDelay = 100 * time.Millisecond
 	// A deferred request is judged again after firstReviewDelay, and then after twice the previous delay.
 	firstReviewDelay = 500 * time.Millisecond
 	// minStalenessGain is by how much a replica that lags must be ahead of a switch's own replica to take that switch.
@@ -140,6 +140,7 @@ func (c *Connection) WaitUntilPreferable(ctx context.Context, request *protocol.
 	for delay := firstReviewDelay; current != nil; delay = min(2*delay, protocol.DeferralTimeout) {
 		select {
 		case <-current:
+			return nil
 		case <-time.After(delay): // The replica may have been loading its state.
 		case <-c.evicted:
 			return errEvicted
@@ -184,9 +185,6 @@ func (h *handshakeConnection) admit(protocols []string) error {
 	h.request = protocol.FindAdmissionRequest(protocols)
 	h.connection.hasRequestedStream = h.request != nil && !h.request.IsStandby
 	err := h.waitForTurn()
-	if err == nil && h.connection.isAbandoned() {
-		err = errAbandoned
-	}
 	if refusal, isRefused := errors.AsType[refusalError](err); isRefused {
 		delay := h.connection.acceptor.scheduleRetry()
 		h.sendStatus(&protocol.AdmissionStatus{Refusal: refusal.reason, RetryMilliseconds: uint32(delay.Milliseconds())})
@@ -212,10 +210,26 @@ func (h *handshakeConnection) waitForTurn() error {
 	if h.request.GetIsStandby() {
 		target = classStandby
 	}
-	if err := c.setClass(target); err != nil || c.slot.tryAcquire() {
-		return err
+	// A switch can wait for all replicas at once. Only one of those connections may keep another switch out.
+	waitingClass := target
+	if h.isQueuedElsewhere() && h.hasSentStatus {
+		waitingClass = classDeferred
 	}
-	return h.waitForSlot()
+	err := c.setClass(waitingClass)
+	if err == nil && !c.slot.tryAcquire() {
+		err = h.waitForSlot()
+	}
+	if err == nil && c.isAbandoned() {
+		err = errAbandoned
+	}
+	if err == nil {
+		err = c.setClass(target)
+	}
+	return err
+}
+
+func (h *handshakeConnection) isQueuedElsewhere() bool {
+	return h.request.GetHasStream() && h.request.StalenessMilliseconds == 0
 }
 
 // waitForSample is the deferral of a switch of 0.3.0, whose commit proof needs a handshake.
@@ -250,7 +264,7 @@ func (h *handshakeConnection) getPriority() Priority {
 		return PriorityEmpty
 	case request.IsStandby:
 		return PriorityStandby
-	case request.HasStream && request.StalenessMilliseconds == 0:
+	case h.isQueuedElsewhere():
 		return PriorityQueuedElsewhere
 	default:
 		return h.connection.acceptor.config.Replica.GetPriority(request, h.connection.GetSourceIP())
@@ -259,8 +273,12 @@ func (h *handshakeConnection) getPriority() Priority {
 
 func (h *handshakeConnection) waitForSlot() error {
 	c := h.connection
-	granted, deadline := c.slot.request(h.getPriority()), time.Now().Add(maxQueueDelay)
-	for delay := firstStatusDelay; granted != nil; delay = min(protocol.QueueStatusInterval, time.Until(deadline)) {
+	granted, timeout := c.slot.request(h.getPriority()), time.After(maxQueueDelay)
+	var statusTimeout <-chan time.Time
+	if !h.hasSentStatus {
+		statusTimeout = time.After(statusDelay)
+	}
+	for granted != nil {
 		select {
 		case <-granted:
 			return nil
@@ -268,15 +286,14 @@ func (h *handshakeConnection) waitForSlot() error {
 			return errEvicted
 		case <-h.ctx.Done():
 			return context.Cause(h.ctx)
-		case <-time.After(delay):
-		}
-		if c.isAbandoned() {
-			return errAbandoned
-		}
-		if !time.Now().Before(deadline) {
+		case <-statusTimeout:
+			h.sendStatus(new(protocol.AdmissionStatus))
+		case <-timeout:
+			if c.isAbandoned() {
+				return errAbandoned
+			}
 			return c.acceptor.newRefusal(reasonOverloaded)
 		}
-		h.sendStatus(new(protocol.AdmissionStatus))
 	}
 	return nil
 }

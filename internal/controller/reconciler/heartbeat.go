@@ -18,8 +18,8 @@ const (
 )
 
 func (r *Reconciler) updateIsolation() {
-	source := r.config.Source
-	r.isIsolated.Store(time.Since(source.GetConfirmedTime()) > isolationTimeout && time.Since(source.GetQuorumContactTime()) > isolationTimeout)
+	source, timeout := r.config.Source, isolationTimeout+r.getFailoverDelay()
+	r.isIsolated.Store(time.Since(source.GetConfirmedTime()) > timeout && time.Since(source.GetQuorumContactTime()) > timeout)
 }
 
 // getStaleness returns the current time since r.startTime, and the age of the last confirmation to report.

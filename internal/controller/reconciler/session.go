@@ -118,6 +118,7 @@ func (s *session) handleMessage(message *protocol.SwitchMessage) error {
 		return s.answerGrantRequest(message.GrantRequest)
 	case message.GranteeCheck != nil:
 		s.answerGranteeCheck(message.GranteeCheck)
+	case message.AdmissionRequest != nil: // The Hello has overtaken it.
 	case message.SizeVT() == 0:
 		s.requestHeartbeat()
 	default:

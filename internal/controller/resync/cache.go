@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -35,6 +36,22 @@ func (i cacheItem) getSize() int { return cap(i.update.Encoded) + cacheItemOverh
 type claim struct {
 	endTime time.Time
 	done    chan struct{}
+	// found leads to the end of log. They are set before done is closed, unless the comparison has failed.
+	found difference
+	log   *updatelog.Log
+}
+
+// hasResult accepts a nil claim.
+func (c *claim) hasResult() bool {
+	if c == nil {
+		return false
+	}
+	select {
+	case <-c.done:
+		return c.log != nil
+	default:
+		return false
+	}
 }
 
 func (c *claim) wait(ctx context.Context) error {

@@ -116,6 +116,9 @@ func (p *planning) requestHashes(request *protocol.EntryHashRequest) (responses 
 
 func (p *planning) addComparisonResult(segment outdatedSegment, found difference) {
 	found.result = segment.log.Segment().Digest()
+	if segment.claim != nil {
+		segment.claim.found, segment.claim.log = found, segment.log
+	}
 	if segment.log.Segment().Size() >= minSharedSize {
 		p.cache.putDifference(segment.installed, found)
 	}

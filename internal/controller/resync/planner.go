@@ -25,7 +25,7 @@ const (
 	// minSharedSize is the size of a segment or of a part of a log from which a difference is worth retaining.
 	minSharedSize = 4 << 10
 	// maxSharingDelay bounds the total time for which a switch waits for the comparisons of others.
-	maxSharingDelay = 2 * time.Second
+	maxSharingDelay = 4 * time.Second
 )
 
 // A Switch is the stream of a resync. Plan is called, and returns, with the right to compute.
@@ -79,8 +79,8 @@ func NewPlanner() *Planner {
 type outdatedSegment struct {
 	log       *updatelog.Log
 	installed flowtable.SegmentDigest
-	// claim is set if other switches wait for this one's comparison.
-	claim *claim
+	// claim is set if other switches wait for this one's comparison, and awaited if it has waited for another's.
+	claim, awaited *claim
 }
 
 type planning struct {
@@ -108,7 +108,7 @@ func (p *Planner) Plan(ctx context.Context, hello *protocol.Hello, logs []*updat
 			if isClaimed {
 				own = append(own, segment)
 			} else {
-				awaitedClaim, segment.claim = segment.claim, nil
+				awaitedClaim, segment.awaited, segment.claim = segment.claim, segment.claim, nil
 				awaited = append(awaited, segment)
 			}
 		}
@@ -188,6 +188,16 @@ func (p *planning) addKnownDifference(segment outdatedSegment) bool {
 			extended := difference{update: target.CompactUpdates(known.update.Encoded, later), result: target.Digest()}
 			p.cache.putDifference(segment.installed, extended)
 			p.addDifference(segment, SourceShared, extended, flowtable.Update{})
+			return true
+		}
+	}
+	if awaited := segment.awaited; awaited.hasResult() {
+		// The other switch has a later target. A key differs from this one's only if it differs from that, or has changed in between.
+		if later, isFound := awaited.log.ListUpdatesFrom(target.Digest()); isFound {
+			earlier := difference{update: target.CompactUpdates(awaited.found.update.Encoded, later), result: target.Digest()}
+			earlier.needsSegment = awaited.found.needsSegment
+			p.cache.putDifference(segment.installed, earlier)
+			p.addDifference(segment, SourceShared, earlier, flowtable.Update{})
 			return true
 		}
 	}

@@ -195,18 +195,37 @@ func TestSwitchesWithOneDigestShareOneComparisonAfterARestart(t *testing.T) {
 					startTime := time.Now()
 					plan, err := s.resync(t, planner, logs)
 					assert.NoError(t, err)
-					assert.EqualValues(t, 5+index, plan.EntryCount)
+					assert.Less(t, plan.EntryCount, 300)
 					assert.Less(t, plan.RequestSize+plan.ResponseSize, 2000)
 					assert.Less(t, time.Since(startTime), 2*claimTimeout)
 					comparisonCount.Add(int64(plan.SourceCounts[SourceComparison]))
 				})
 			}
 			group.Wait()
-			require.LessOrEqual(t, comparisonCount.Load(), int64(6), "a switch cannot use a difference to a later target than its own")
+			require.EqualValues(t, 1, comparisonCount.Load())
 			require.Empty(t, planner.cache.claims)
 			require.True(t, planner.comparisonMemory.TryAcquire(maxComparisonMemory))
 		})
 	}
+}
+
+func TestSwitchUsesTheComparisonOfOneWithALaterTarget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, planner := newNetwork(1, 1000), NewPlanner()
+		s := newFakeSwitch(n)
+		s.roundTrip = time.Millisecond
+		n.changePorts([]uint64{1, 2000}, []uint64{2})
+		n.restartReplica()
+		earlierLogs := listLogs(n)
+		n.changePorts([]uint64{3, 2001}, []uint64{2000, 4})
+		laterLogs := listLogs(n)
+		go func() { _, _ = s.resync(t, planner, laterLogs) }()
+		synctest.Wait()
+		actual, err := s.resync(t, planner, earlierLogs)
+		require.NoError(t, err)
+		require.Equal(t, 1, actual.SourceCounts[SourceShared])
+		require.Equal(t, 6, actual.EntryCount)
+	})
 }
 
 func TestWrongAnswersOfOneSwitchCostAnotherOneResync(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 type admissionState struct {
 	// claimsStream is set from a request with has_stream until its admission.
 	claimsStream bool
-	// isDeferred is set from the replica's deferral until its next status. On the standby it is set from the request until that is
+	// isDeferred is set from the replica's deferral until the admission. On the standby it is set from the request until that is
 	// admitted or no longer needed.
 	isDeferred bool
 	// isWaiting is set from a status until the admission. hasWaited stays set, and shows that the replica is busy but answers.
@@ -31,7 +31,7 @@ func (s *replicaSet) getClaimEndTime(target *replica) (endTime time.Time) {
 	for _, known := range s.replicas {
 		if other := known.stream; other != nil && known != target && other.isConnected && !other.claimsStream {
 			endTime = getLaterTime(endTime, other.progressTime.Add(outageThreshold))
-			if other.isDeferred { // A replica that is starting sends no further status.
+			if other.isWaiting { // No further status precedes the admission.
 				endTime = getLaterTime(endTime, other.deadline)
 			}
 		}
@@ -74,20 +74,19 @@ func (a *Agent) completeHandshake(s *stream, isStandby bool) error {
 func (s *replicaSet) recordStatus(current *stream, status *protocol.AdmissionStatus) {
 	now := time.Now()
 	current.recordAnswer(now)
-	wasQueued := current.isWaiting && !current.isDeferred
 	current.isDeferred, current.isWaiting, current.hasWaited = status.IsDeferred, !status.IsAdmitted, true
+	current.deadline = now.Add(protocol.DeferralTimeout)
 	switch {
 	case status.IsAdmitted:
 		current.claimsStream = false
 		s.closeWaitingAttempts(current)
 		s.recordProgress(current)
 	case status.IsDeferred:
-		current.deadline = now.Add(protocol.DeferralTimeout)
 		s.identifyReplica(current, string(status.ReplicaId))
 		s.scheduleAttempt(0)
 	case !status.IsFresh():
 		s.scheduleAttempt(0)
-	case !wasQueued:
+	default:
 		s.scheduleAttempt(busyHedgeDelay)
 	}
 }

@@ -41,7 +41,7 @@ func (s *replicaSet) expireStreams(now time.Time) {
 		case expired != nil && known.isRedial && !now.Before(s.getRedialTime(known)):
 			s.closeStream(expired, errSilent)
 		case expired == nil || now.Before(s.getDeadline(expired)):
-		case expired.isDeferred:
+		case expired.isWaiting:
 			s.closeStream(expired, errReplaced)
 		case expired.isConnected || known.slowAttempt != nil:
 			s.closeStream(expired, errSilent)

@@ -143,7 +143,7 @@ func (c *fakeConnection) CompleteHandshake(request *protocol.AdmissionRequest, h
 			return nil
 		case time.Now().Before(statusTime) || mode == modePaused:
 		case mode == modeBusy:
-			statusTime = time.Now().Add(protocol.QueueStatusInterval)
+			statusTime = time.Now().Add(time.Hour)
 			_ = handleStatus(new(protocol.AdmissionStatus))
 		default:
 			statusTime = time.Now().Add(time.Hour)

@@ -2,8 +2,8 @@ package flowtable
 
 import "slices"
 
-// CompactUpdates returns one update with the effect of a sequence that has led to s. It writes each key once, and its
-// DigestChange is zero. The sequence must be well-formed, and may only put and delete entries of s.
+// CompactUpdates returns the update that gives each key of updates its state in s. If updates have led to s, it has their effect.
+// Its DigestChange is zero. updates must be well-formed, and may only put and delete entries of the network of s.
 func (s *EntrySet) CompactUpdates(updates ...[]byte) Update {
 	var keys []Key
 	for _, encoded := range updates {

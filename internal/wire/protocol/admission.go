@@ -18,10 +18,8 @@ import (
 const (
 	// MaxRetryDelay bounds the delay that a refusal asks for. It is below the 2 s for which a restarted replica awaits commit proofs.
 	MaxRetryDelay = 1800 * time.Millisecond
-	// QueueStatusInterval separates the statuses of a handshake that waits for its turn.
-	QueueStatusInterval = time.Second
-	// DeferralTimeout is when a switch renews a deferred request.
-	DeferralTimeout = 10 * time.Second
+	// DeferralTimeout is when a switch renews a request that the replica has deferred or queued.
+	DeferralTimeout = 25 * time.Second
 
 	// An AdmissionRequest follows admissionPrefix in the name of an ALPN protocol, which no server selects. A replica of 0.3.0
 	// ignores it, and a TCP proxy sees ordinary TLS.

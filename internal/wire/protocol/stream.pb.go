@@ -573,7 +573,7 @@ type AdmissionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in a ReplicaMessage.
 	StalenessMilliseconds uint32 `protobuf:"varint,1,opt,name=staleness_milliseconds,json=stalenessMilliseconds,proto3" json:"staleness_milliseconds,omitempty"`
-	// Set if the handshake waits until the replica has started or is current. No further status follows until then.
+	// Set if the handshake waits until the replica has started or is current.
 	IsDeferred bool `protobuf:"varint,2,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	// If set, the replica closes the connection for this reason.
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
