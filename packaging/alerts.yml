@@ -118,6 +118,24 @@ groups:
         annotations:
           summary: Transactions are queueing on replica {{ $labels.instance }}.
 
+      - alert: FabricSwitchesRefused
+        expr: sum by (instance, reason) (rate(fabric_acceptor_refusals_total{reason=~"descriptors|overloaded"}[35s])) > 0
+        for: 40s
+        labels:
+          severity: critical
+        annotations:
+          summary: Replica {{ $labels.instance }} keeps refusing switches, with the reason {{ $labels.reason }}.
+
+      - alert: FabricSwitchCapacityAtRisk
+        expr: >-
+          sum(fabric_reconciler_switches) > sum(fabric_acceptor_stream_capacity) - max(fabric_acceptor_stream_capacity)
+          and count(fabric_acceptor_stream_capacity) >= 3
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: If a replica failed, the others would have too few file descriptors for all switches.
+
       - alert: FabricTransactionsFailing
         expr: sum(rate(fabric_api_requests_total{route=~"commit_transaction|commit_batch|create_session|enroll_host", status=~"5.."}[35s])) > 0
         for: 40s

@@ -228,3 +228,20 @@ tests:
         eval_time: 61m
         exp_samples:
           - {labels: '{alertname="FabricCertificateExpiring"}', value: 1}
+  - name: replicas lack descriptors
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x80}
+      - {series: 'fabric_acceptor_refusals_total{instance="a", reason="descriptors"}', values: 0+10x80}
+      - {series: 'fabric_acceptor_refusals_total{instance="b", reason="standby_budget"}', values: 0+10x80}
+      - {series: 'fabric_acceptor_refusals_total{instance="c", reason="overloaded"}', values: 0x60 500x20}
+      - {series: 'fabric_acceptor_stream_capacity{instance="a"}', values: 100x80}
+      - {series: 'fabric_acceptor_stream_capacity{instance="b"}', values: 100x80}
+      - {series: 'fabric_acceptor_stream_capacity{instance="c"}', values: 900x80}
+      - {series: 'fabric_reconciler_switches', values: 201x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="FabricSwitchesRefused"}', value: 1}
+          - {labels: '{alertname="FabricSwitchCapacityAtRisk"}', value: 1}
