@@ -2,7 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"maps"
 	"runtime"
 	"slices"
 	"time"
@@ -21,24 +20,41 @@ func (u Usage) GetWriteShare() float64 { return u.Shares[ClassWrite] + u.Shares[
 
 func (u Usage) getTotalShare() float64 { return u.GetWriteShare() + u.Shares[ClassRead] }
 
-// ListTopUsage returns at most limit tenants, in descending order of their total share.
+type accountUsage struct {
+	tenant                   string
+	class                    Class
+	share, refusalsPerSecond float64
+}
+
+// ListTopUsage returns at most limit tenants, in descending order of their total share. limit must be positive.
 func (t *Throttle) ListTopUsage(limit int) []Usage {
-	usageByTenant := map[string]Usage{}
+	var accounts []accountUsage
 	t.visitAccounts(func(owner *account, now time.Time) {
-		if owner.key.IsForNotices {
-			return
+		if !owner.key.IsForNotices {
+			perSecond := getDecayFactor(now.Sub(owner.updateTime), usageTimeConstant) / usageTimeConstant.Seconds()
+			accounts = append(accounts, accountUsage{owner.key.Tenant, owner.key.Class, owner.usage.Seconds() * perSecond, owner.refusalCount * perSecond})
 		}
-		owner.applyDecay(now)
-		usage := usageByTenant[owner.key.Tenant]
-		usage.Tenant = owner.key.Tenant
-		usage.Shares[owner.key.Class] += owner.usage.Seconds() / usageTimeConstant.Seconds()
-		usage.RefusalsPerSecond += owner.refusalCount / usageTimeConstant.Seconds()
-		usageByTenant[usage.Tenant] = usage
 	})
-	sorted := slices.SortedFunc(maps.Values(usageByTenant), func(a, b Usage) int {
+	usages, indexes := make([]Usage, 0, len(accounts)), make(map[string]int, len(accounts))
+	for _, account := range accounts {
+		index, exists := indexes[account.tenant]
+		if !exists {
+			index, indexes[account.tenant], usages = len(usages), len(usages), append(usages, Usage{Tenant: account.tenant})
+		}
+		usages[index].Shares[account.class] += account.share
+		usages[index].RefusalsPerSecond += account.refusalsPerSecond
+	}
+	compareUsages := func(a, b Usage) int {
 		return cmp.Or(cmp.Compare(b.getTotalShare(), a.getTotalShare()), cmp.Compare(a.Tenant, b.Tenant))
-	})
-	return sorted[:min(limit, len(sorted))]
+	}
+	var top []Usage // Sorting all of a region's tenants would take most of a scrape.
+	for _, usage := range usages {
+		if len(top) < limit || usage.getTotalShare() >= top[limit-1].getTotalShare() {
+			index, _ := slices.BinarySearchFunc(top, usage, compareUsages)
+			top = slices.Insert(top, index, usage)[:min(limit, len(top)+1)]
+		}
+	}
+	return top
 }
 
 // visitAccounts calls visit with the mutex held. It releases that regularly, because the applier's charges wait for it.
