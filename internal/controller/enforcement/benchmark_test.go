@@ -31,9 +31,11 @@ func buildRegion() (baseline pending.Baseline, hostIDs []uint64) {
 		members := collection.MapSlice(collection.SortUnique(memberIDs), func(hostID uint64) span.Member { return span.Member{HostID: hostID, JoinedAt: 1} })
 		baseline.Spans = append(baseline.Spans, span.Span{NetworkID: networkID, Members: members})
 	}
+	var changes []pending.Change
+	baseline.ListChanges = func() []pending.Change { return changes }
 	for version := uint64(2); version <= regionVersion; version++ {
 		scope := span.Scope{Version: version, NetworkIDs: []uint64{1 + random.Uint64N(1+random.Uint64N(networkCount))}}
-		baseline.Changes = append(baseline.Changes, pending.Change{Scope: scope, CommitTime: time.Now()})
+		changes = append(changes, pending.Change{Scope: scope, CommitTime: time.Now()})
 	}
 	return baseline, hostIDs
 }

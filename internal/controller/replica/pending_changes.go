@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"iter"
+	"sync"
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement/pending"
@@ -59,27 +61,32 @@ func (c *changeRecorder) flushChanges() {
 	}
 }
 
-// readBaseline reads the whole history, so it is for a state that is not installed yet. It leaves the spans to its caller.
+// readBaseline is for a state that is not installed yet. It leaves the spans to its caller, and decodes the history in the background.
 func readBaseline(state *intent.State) pending.Baseline {
 	expiredVersion, expiredScopes := state.ListExpiredScopes()
 	baseline := pending.Baseline{Version: state.Version(), CompleteAfter: expiredVersion}
 	for host := range state.Hosts() {
 		baseline.Hosts = append(baseline.Hosts, pending.Host{ID: host.ID, CreatedVersion: host.CreatedVersion})
 	}
+	retainedScopes := state.CaptureScopes(0)
+	baseline.ListChanges = sync.OnceValue(func() []pending.Change { return mergeScopes(retainedScopes, expiredScopes) })
+	go baseline.ListChanges()
+	return baseline
+}
+
+// mergeScopes takes two ascending sequences. Of equal versions, the retained one comes first.
+func mergeScopes(retained iter.Seq[intent.StoredScope], expired []intent.StoredScope) (changes []pending.Change) {
 	addScope := func(stored intent.StoredScope) {
-		baseline.Changes = append(baseline.Changes, pending.Change{
-			Scope: stored.Scope, IsPartial: stored.IsPartial, CommitTime: convertProposalTime(stored.Time),
-		})
+		changes = append(changes, pending.Change{Scope: stored.Scope, IsPartial: stored.IsPartial, CommitTime: convertProposalTime(stored.Time)})
 	}
-	addExpiredScopes := func(lastVersion uint64) {
-		for ; len(expiredScopes) > 0 && expiredScopes[0].Version <= lastVersion; expiredScopes = expiredScopes[1:] {
-			addScope(expiredScopes[0])
+	for stored := range retained {
+		for ; len(expired) > 0 && expired[0].Version < stored.Version; expired = expired[1:] {
+			addScope(expired[0])
 		}
-	}
-	for stored := range state.CaptureScopes(0) {
-		addExpiredScopes(stored.Version - 1)
 		addScope(stored)
 	}
-	addExpiredScopes(expiredVersion)
-	return baseline
+	for _, stored := range expired {
+		addScope(stored)
+	}
+	return changes
 }

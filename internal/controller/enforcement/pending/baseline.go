@@ -12,8 +12,8 @@ type Baseline struct {
 	Hosts   []Host
 	// Spans must not change before the index has loaded them.
 	Spans []span.Span
-	// Changes is in ascending order, and has every version above CompleteAfter that names a span.
-	Changes       []Change
+	// ListChanges returns, in ascending order, every version above CompleteAfter that names a span, and any earlier ones. It may be nil.
+	ListChanges   func() []Change
 	CompleteAfter uint64
 }
 
@@ -35,9 +35,11 @@ func (x *Index) applyBaseline(baseline Baseline) {
 	for _, loaded := range baseline.Spans {
 		x.loadSpan(loaded)
 	}
-	var networks []*network
-	for index := range baseline.Changes {
-		networks = x.logChange(&baseline.Changes[index], networks[:0])
+	if baseline.ListChanges != nil {
+		var networks []*network
+		for _, change := range baseline.ListChanges() {
+			networks = x.logChange(&change, networks[:0])
+		}
 	}
 	for w := range x.waiters {
 		if x.startWaiter(w) {

@@ -21,7 +21,7 @@ type host struct {
 
 	// Index.mutex guards the rest.
 	isRegistered bool
-	networks     map[*network]struct{} // Those with an interval of the host.
+	networks     []*network // Those with an interval of the host.
 	blockedScans map[*scan]struct{}
 }
 

@@ -165,12 +165,14 @@ func (m *model) buildBaseline(expiredVersion uint64) Baseline {
 		spans.AddInterval(i)
 	}
 	baseline.Spans = spans.ShareAll()
+	var changes []Change
+	baseline.ListChanges = func() []Change { return changes }
 	for _, change := range m.changes {
 		if change.Version > expiredVersion || m.random.IntN(4) == 0 {
-			baseline.Changes = append(baseline.Changes, Change{Scope: change.Scope, CommitTime: change.CommitTime})
+			changes = append(changes, Change{Scope: change.Scope, CommitTime: change.CommitTime})
 		} else if len(change.NetworkIDs) > 0 && m.random.IntN(4) == 0 {
 			scope := span.Scope{Version: change.Version, NetworkIDs: change.NetworkIDs[:1]}
-			baseline.Changes = append(baseline.Changes, Change{Scope: scope, IsPartial: true, CommitTime: change.CommitTime})
+			changes = append(changes, Change{Scope: scope, IsPartial: true, CommitTime: change.CommitTime})
 		}
 	}
 	return baseline

@@ -68,7 +68,7 @@ func (x *Index) sweepSpans(ctx context.Context, lock *longRead) map[*host]uint64
 
 func (x *Index) searchHostNetworks(h *host) (oldest uint64) {
 	x.visitCount += len(h.networks)
-	for n := range h.networks {
+	for _, n := range h.networks {
 		if n.lastVersion > max(h.appliedVersion.Load(), n.scan.completedVersion) {
 			for _, i := range n.getIntervals(h) {
 				oldest = selectOlder(oldest, x.findOldestVersion(n, i))

@@ -55,7 +55,7 @@ func (x *Index) ListPendingHosts(query Query, isSample bool) (hostIDs []uint64, 
 func (x *Index) HasOpenInterval(hostID uint64) bool {
 	defer x.lockCurrent()()
 	if h := x.hosts.findHost(hostID); h != nil {
-		for n := range h.networks {
+		for _, n := range h.networks {
 			if intervals := n.getIntervals(h); intervals[len(intervals)-1].leftAt == span.OpenEnd {
 				return true
 			}

@@ -2,7 +2,6 @@ package pending
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sort"
 
@@ -96,7 +95,7 @@ func (x *Index) getRequiredVersion(n *network, i interval, version uint64) (requ
 	if n != x.allHolders {
 		return min(version, i.leftAt)
 	}
-	for held := range i.host.networks {
+	for _, held := range i.host.networks {
 		x.visitCount++
 		for _, i := range held.getIntervals(i.host) {
 			if i.joinedAt < version {
@@ -119,15 +118,17 @@ func (x *Index) isPending(n *network, i interval, version uint64) bool {
 
 // addIntervals requires that intervals are sorted.
 func (t *spanTable) addIntervals(n *network, intervals ...interval) {
-	n.intervals = collection.InsertSorted(n.intervals, intervals, compareIntervals)
-	for _, i := range intervals {
-		collection.SetMapValue(&i.host.networks, n, struct{}{})
+	for index, i := range intervals {
+		if (index == 0 || intervals[index-1].host != i.host) && len(n.getIntervals(i.host)) == 0 {
+			i.host.networks = append(i.host.networks, n)
+		}
 		t.raiseLastVersion(n, i.joinedAt)
 		if i.leftAt != span.OpenEnd {
 			t.withClosedIntervals[n] = struct{}{}
 			t.raiseLastVersion(n, i.leftAt)
 		}
 	}
+	n.intervals = collection.InsertSorted(n.intervals, intervals, compareIntervals)
 }
 
 func (x *Index) updateSpan(change span.Change, version uint64) {
@@ -179,7 +180,7 @@ func (x *Index) updateHost(registration Host, version uint64) {
 func (x *Index) removeHost(h *host) {
 	h.isRegistered = false
 	h.isRemoved.Store(true)
-	for _, n := range slices.AppendSeq([]*network{x.allHosts, x.allHolders}, maps.Keys(h.networks)) {
+	for _, n := range append(h.networks, x.allHosts, x.allHolders) {
 		start, end := n.findIntervals(h)
 		n.intervals = slices.Delete(n.intervals, start, end)
 	}
@@ -190,14 +191,23 @@ func (x *Index) removeHost(h *host) {
 // Prune deletes the closed intervals whose host has applied their end, according to getAppliedVersion. The state has done the same.
 func (x *Index) Prune(getAppliedVersion func(hostID uint64) uint64) {
 	x.enqueueUpdate(func() {
+		leftNetworks := map[*host]map[*network]bool{}
 		for n := range x.withClosedIntervals {
-			x.pruneNetwork(n, getAppliedVersion)
+			for _, h := range x.pruneNetwork(n, getAppliedVersion) {
+				x.resumeScans(h)
+				networks := leftNetworks[h]
+				collection.SetMapValue(&networks, n, len(n.getIntervals(h)) == 0)
+				leftNetworks[h] = networks
+			}
+		}
+		for h, hasLeft := range leftNetworks {
+			h.networks = collection.ShrinkSlice(slices.DeleteFunc(h.networks, func(n *network) bool { return hasLeft[n] }))
 		}
 	})
 }
 
-func (x *Index) pruneNetwork(n *network, getAppliedVersion func(hostID uint64) uint64) {
-	var prunedHosts []*host
+// pruneNetwork returns the host of each interval that it deletes.
+func (x *Index) pruneNetwork(n *network, getAppliedVersion func(hostID uint64) uint64) (prunedHosts []*host) {
 	hasClosedInterval := false
 	x.visitCount += len(n.intervals)
 	n.intervals = collection.ShrinkSlice(slices.DeleteFunc(n.intervals, func(i interval) bool {
@@ -211,12 +221,6 @@ func (x *Index) pruneNetwork(n *network, getAppliedVersion func(hostID uint64) u
 		hasClosedInterval = hasClosedInterval || !isPruned
 		return isPruned
 	}))
-	for _, h := range prunedHosts {
-		if len(n.getIntervals(h)) == 0 {
-			delete(h.networks, n)
-		}
-		x.resumeScans(h)
-	}
 	if !hasClosedInterval {
 		delete(x.withClosedIntervals, n)
 	}
@@ -224,4 +228,5 @@ func (x *Index) pruneNetwork(n *network, getAppliedVersion func(hostID uint64) u
 		delete(x.networks, n.id)
 		delete(x.unfinished, n)
 	}
+	return prunedHosts
 }
