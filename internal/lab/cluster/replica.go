@@ -18,7 +18,11 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/partition"
 )
 
-const minSnapshotInterval = 500 * time.Millisecond
+const (
+	minSnapshotInterval = 500 * time.Millisecond
+	// voterStatusTimeout keeps one unanswered request from using up a whole wait.
+	voterStatusTimeout = 5 * time.Second
+)
 
 // A Replica is one fabric-controller process.
 type Replica struct {
@@ -132,6 +136,8 @@ func (cluster *Cluster) WaitForVoters(ctx context.Context, replicas ...*Replica)
 	}
 	return forEach(replicas, func(replica *Replica) error {
 		return waitUntil(ctx, nodes, func() error {
+			ctx, cancel := context.WithTimeout(ctx, voterStatusTimeout)
+			defer cancel()
 			status, err := replica.statusClient.GetStatus(ctx)
 			isVoter := slices.ContainsFunc(status.Replicas, func(member client.ReplicaStatus) bool {
 				return member.Name == replica.Name && member.Voter

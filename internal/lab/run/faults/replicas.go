@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/topiclog"
 	"norvale.example/fabric/internal/lab/workload"
@@ -69,7 +70,12 @@ func (injector *Injector) selectReplica(ctx context.Context, event *workload.Eve
 	case workload.EventAwaitRecovery:
 		ctx, cancel := context.WithTimeout(ctx, injector.config.LeaderTimeout)
 		defer cancel()
-		return selection{Target: noReplica}, injector.config.Cluster.WaitForVoters(ctx, injector.config.Cluster.Replicas...)
+		// The run fails, but goes on, so that its report shows whether the cluster recovers later.
+		if err := injector.config.Cluster.WaitForVoters(ctx, injector.config.Cluster.Replicas...); err != nil {
+			message := fmt.Sprintf("the replicas had not recovered %s after at_ms=%v: %v", injector.config.LeaderTimeout, event.At, err)
+			injector.config.Writer.AddRecord(history.Record{Failure: &history.Failure{Message: message}})
+		}
+		return selection{Target: noReplica}, nil
 	case workload.EventAwaitSnapshot:
 		ctx, cancel := context.WithTimeout(ctx, (injector.config.Workload.Traffic.Duration - event.At).Duration())
 		defer cancel()

@@ -92,7 +92,9 @@ func addCounters(usage *history.Usage, pid, sign int) {
 		usage.RunDelay += time.Duration(sign * int(scheduling.WaitingNanoseconds))
 	}
 	io, _ := process.IO()
-	usage.DiskWriteBytes += uint64(sign) * io.WriteBytes
+	if usage.Role != history.RoleLab { // Its count includes those of the children that it has killed.
+		usage.DiskWriteBytes += uint64(sign) * io.WriteBytes
+	}
 	if usage.Role == history.RoleEmulator { // It reads and writes no file but its log.
 		usage.NetworkBytes += uint64(sign) * (io.RChar + io.WChar)
 	}
