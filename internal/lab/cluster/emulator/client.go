@@ -36,6 +36,12 @@ func (c *Client) SetConditions(hostIndex int, conditions Conditions) error {
 	return err
 }
 
+// CollectGarbage postpones the next collection, which delays all hosts of the process together, as those of real hosts do not.
+func (c *Client) CollectGarbage(ctx context.Context) error {
+	_, err := callMethod[struct{}](ctx, c, "CollectGarbage", struct{}{})
+	return err
+}
+
 // TakeRecords returns the records since its previous call.
 func (c *Client) TakeRecords() (Records, error) {
 	return callMethod[Records](context.Background(), c, "TakeRecords", struct{}{})

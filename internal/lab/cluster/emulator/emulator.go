@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"net/rpc"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -144,6 +145,12 @@ func (s *Service) TakeRecords(_ struct{}, records *Records) error {
 	for _, h := range s.hosts {
 		h.moveRecords(records)
 	}
+	return nil
+}
+
+// CollectGarbage runs a collection.
+func (s *Service) CollectGarbage(struct{}, *struct{}) error {
+	runtime.GC()
 	return nil
 }
 

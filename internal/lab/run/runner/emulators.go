@@ -70,3 +70,13 @@ func (r *run) waitForStandbys(ctx context.Context) error {
 	}
 	return nil
 }
+
+// collectEmulatorGarbage takes one emulator at a time, so that the replicas keep their CPUs.
+func (r *run) collectEmulatorGarbage(ctx context.Context) error {
+	for _, emulator := range r.cluster.Emulators {
+		if err := emulator.CollectGarbage(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}

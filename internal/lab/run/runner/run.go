@@ -144,7 +144,7 @@ func (r *run) prepareReplay(ctx context.Context) (err error) {
 	r.addCleanup(r.traffic.Close)
 	var flows errgroup.Group
 	flows.Go(r.traffic.PrepareFlows)
-	return errors.Join(runStages(ctx, r.startCluster, r.recordReports, r.recordEmulators, r.loadTopology, r.startSwitches, r.waitForStandbys), flows.Wait())
+	return errors.Join(runStages(ctx, r.startCluster, r.recordReports, r.recordEmulators, r.loadTopology, r.startSwitches, r.waitForStandbys, r.collectEmulatorGarbage), flows.Wait())
 }
 
 // startCluster starts the replicas and enrolls the hosts.
