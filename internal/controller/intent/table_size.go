@@ -2,6 +2,7 @@ package intent
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
@@ -64,15 +65,18 @@ func (t *transaction) checkHostTableSizes() *Error {
 		return nil
 	}
 	t.spanLog = t.takeSpanLog()
-	var hostIDs []uint64
+	addedNetworkIDs := map[uint64][]uint64{} // By host id.
 	for _, change := range t.spanLog.bindings {
 		if change.Increment > 0 {
-			hostIDs = append(hostIDs, change.TargetID)
+			addedNetworkIDs[change.TargetID] = append(addedNetworkIDs[change.TargetID], change.NetworkID)
 		}
 	}
-	for _, hostID := range collection.SortUnique(hostIDs) {
+	for _, hostID := range slices.Sorted(maps.Keys(addedNetworkIDs)) {
 		if err := t.requireWholeState(); err != nil {
 			return err
+		}
+		if t.sumSegmentSizes(t.spans.GetBoundNetworkIDs(hostID))+t.sumSegmentSizes(addedNetworkIDs[hostID]) <= maxHostTableSize {
+			continue
 		}
 		host := t.hostsByID[hostID]
 		if size := t.getHostTableSize(host); size > maxHostTableSize {
@@ -82,6 +86,22 @@ func (t *transaction) checkHostTableSizes() *Error {
 		}
 	}
 	return nil
+}
+
+// sumSegmentSizes bounds the table of a host with ports in networkIDs. It counts a shared peer repeatedly, and so needs no set.
+func (s *State) sumSegmentSizes(networkIDs []uint64) (size int) {
+	for _, networkID := range networkIDs {
+		network := s.networksByID[networkID]
+		if network == nil { // The transaction has deleted it.
+			continue
+		}
+		size += network.getSegmentSize()
+		s.addWork(workPerStep, 1+network.peers.Len())
+		for peerID := range collection.IterateValues(&network.peers) {
+			size += s.networksByID[peerID].getSegmentSize()
+		}
+	}
+	return size
 }
 
 func (s *State) getHostTableSize(host *hostIndex) (size int) {
