@@ -82,12 +82,34 @@ func (t *Tracker) RemoveStreams(hostID uint64) {
 func (t *Tracker) GetStream(hostID uint64) (stream *Stream, replicaName string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for name, table := range t.iterateActiveTables() {
+	return selectStream(t.iterateActiveTables(), hostID)
+}
+
+func selectStream(tables iter.Seq2[string, *streamTable], hostID uint64) (stream *Stream, replicaName string) {
+	for name, table := range tables {
 		if candidate := table.byHostID[hostID]; candidate.GetState() > stream.GetState() {
 			stream, replicaName = candidate, name
 		}
 	}
 	return stream, replicaName
+}
+
+// minCopiedLookupCount lookups take longer than a copy of all stream tables.
+const minCopiedLookupCount = 256
+
+// NewStreamLookup returns a function like GetStream for about lookupCount calls. For many, it reads a copy without the lock, which
+// the reports of the other replicas wait for.
+func (t *Tracker) NewStreamLookup(lookupCount int) func(hostID uint64) (stream *Stream, replicaName string) {
+	if lookupCount < minCopiedLookupCount {
+		return t.GetStream
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	copies := map[string]*streamTable{}
+	for name, table := range t.iterateActiveTables() {
+		copies[name] = &streamTable{byHostID: maps.Clone(table.byHostID)}
+	}
+	return func(hostID uint64) (*Stream, string) { return selectStream(maps.All(copies), hostID) }
 }
 
 // ListStreams returns every stream of a host, by the name of the replica that holds it.

@@ -53,7 +53,7 @@ func addChange(tracker *Tracker, version uint64) {
 }
 
 func getReason(tracker *Tracker, hostID uint64) string {
-	stream, _ := tracker.GetStream(hostID)
+	stream, _ := tracker.NewStreamLookup(minCopiedLookupCount)(hostID)
 	return stream.GetReason()
 }
 

@@ -128,13 +128,17 @@ func (x *Index) lockCurrent() (unlock func()) {
 	return x.mutex.Unlock
 }
 
-// A longRead holds the mutex for about maxVisitsPerLock intervals at a time, so that it delays no wait by much more than 0.1 ms.
+// A longRead holds the mutex for about maxVisitsPerLock intervals at a time, so that it delays no wait by much more than 0.5 ms.
 type longRead struct {
 	index    *Index
 	endCount int // Of Index.visitCount.
 }
 
-const maxVisitsPerLock = 4096
+const (
+	maxVisitsPerLock = 16 << 10
+	// The cache misses of reading one network take as long as visitsPerNetwork intervals.
+	visitsPerNetwork = 16
+)
 
 func (x *Index) startLongRead() *longRead {
 	x.lockCurrent()

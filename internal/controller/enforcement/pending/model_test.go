@@ -237,6 +237,10 @@ func (m *model) checkAnswers(isComplete bool) {
 			expectedOldest[hostID] = cmp.Or(expectedOldest[hostID], change.Version)
 		}
 	}
+	expectedMembers := slices.DeleteFunc(m.listHostIDs(), func(hostID uint64) bool {
+		return !slices.ContainsFunc(m.intervals, func(i span.Interval) bool { return i.HostID == hostID && i.LeftAt == span.OpenEnd })
+	})
+	require.Equal(m.t, expectedMembers, m.index.SelectSpanMembers(m.listHostIDs()))
 	query := m.drawQuery()
 	expected := m.listPendingHosts(query)
 	actual, _ := m.index.ListPendingHosts(query, false)

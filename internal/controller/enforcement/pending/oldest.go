@@ -50,7 +50,6 @@ func (x *Index) ListOldestVersions(ctx context.Context, hostIDs []uint64) ([]Ver
 }
 
 func (x *Index) sweepSpans(ctx context.Context, lock *longRead) map[*host]uint64 {
-	const visitsPerNetwork = 16 // Its cache misses take as long as this many intervals.
 	oldestByHost := map[*host]uint64{}
 	for n := range x.unfinished {
 		if lock.yield(); ctx.Err() != nil {

@@ -51,17 +51,19 @@ func (x *Index) ListPendingHosts(query Query, isSample bool) (hostIDs []uint64, 
 	return slices.Compact(hostIDs), visitCount
 }
 
-// HasOpenInterval reports whether a host is in any span, which means that it has a port.
-func (x *Index) HasOpenInterval(hostID uint64) bool {
-	defer x.lockCurrent()()
-	if h := x.hosts.findHost(hostID); h != nil {
-		for _, n := range h.networks {
-			if intervals := n.getIntervals(h); intervals[len(intervals)-1].leftAt == span.OpenEnd {
-				return true
-			}
-		}
-	}
-	return false
+// SelectSpanMembers keeps, in place, the hosts that are in any span, which means that they have a port.
+func (x *Index) SelectSpanMembers(hostIDs []uint64) []uint64 {
+	lock := x.startLongRead()
+	defer lock.release()
+	return slices.DeleteFunc(hostIDs, func(hostID uint64) bool {
+		lock.yield()
+		h := x.hosts.findHost(hostID)
+		return h == nil || !slices.ContainsFunc(h.networks, func(n *network) bool {
+			x.visitCount += visitsPerNetwork
+			intervals := n.getIntervals(h)
+			return intervals[len(intervals)-1].leftAt == span.OpenEnd
+		})
+	})
 }
 
 // A Version is a pending version. CommitTime is zero if the index does not know it.

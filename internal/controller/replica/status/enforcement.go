@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/enforcement/pending"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/intent/span"
@@ -100,10 +101,15 @@ func (r *Reader) selectMachineFaults(list *replica.MachineFaultList, query Enfor
 	return selected
 }
 
+// hostDetails is read once for all versions of a query.
+type hostDetails struct {
+	*intent.HostSet
+	versions  replica.AppliedVersions
+	getStream func(hostID uint64) (stream *enforcement.Stream, replicaName string)
+}
+
 // describePendingHosts returns the machines whose faults keep scope pending, and those of hostIDs that hosts has.
-func (r *Reader) describePendingHosts(
-	query EnforcementQuery, scope span.Scope, hostIDs []uint64, hosts *intent.HostSet, versions replica.AppliedVersions,
-) []client.PendingHost {
+func (r *Reader) describePendingHosts(query EnforcementQuery, scope span.Scope, hostIDs []uint64, hosts hostDetails) []client.PendingHost {
 	described := make([]client.PendingHost, 0, len(hostIDs))
 	listed, listedHostIDs := map[intent.Machine]bool{}, map[uint64]bool{}
 	for _, fault := range r.selectMachineFaults(r.replica.GetMachineFaults(), query, scope) {
@@ -117,8 +123,8 @@ func (r *Reader) describePendingHosts(
 	}
 	for _, hostID := range hostIDs {
 		if host := hosts.GetByID(hostID); host != nil && !listed[host.GetMachine()] && !listedHostIDs[hostID] {
-			stream, _ := r.tracker.GetStream(hostID)
-			described = append(described, client.PendingHost{Host: host.Name, AppliedVersion: versions.GetVersion(hostID), Reason: stream.GetReason()})
+			stream, _ := hosts.getStream(hostID)
+			described = append(described, client.PendingHost{Host: host.Name, AppliedVersion: hosts.versions.GetVersion(hostID), Reason: stream.GetReason()})
 		}
 	}
 	slices.SortFunc(described, func(a, b client.PendingHost) int { return strings.Compare(a.Host, b.Host) })

@@ -259,7 +259,8 @@ func (w *enforcementWait) finishPendingVersions(ctx context.Context) {
 		return
 	}
 	confirmed := w.reader.replica.ConfirmVersions(ctx, slices.Sorted(maps.Keys(pendingHostIDs)))
-	hosts := w.reader.replica.CaptureHosts() // It precedes the lists, so it lacks only hosts that those lack too.
+	// The set of hosts precedes the lists below, so it lacks only hosts that those lack too.
+	hosts := hostDetails{w.reader.replica.CaptureHosts(), confirmed, w.reader.tracker.NewStreamLookup(len(pendingHostIDs))}
 	for _, version := range versions {
 		hostIDs := w.listPendingHosts(ctx, version)
 		if w.isAbandoned(ctx) {
@@ -267,7 +268,7 @@ func (w *enforcementWait) finishPendingVersions(ctx context.Context) {
 			w.finishVersion(version)
 			continue
 		}
-		described := w.reader.describePendingHosts(w.query, version.resolved.Scope, hostIDs, hosts, confirmed)
+		described := w.reader.describePendingHosts(w.query, version.resolved.Scope, hostIDs, hosts)
 		version.Enforcement = client.Enforcement{Enforced: len(hostIDs)+len(described) == 0, Pending: described}
 		w.finishVersion(version)
 		w.flushResults() // A result may list thousands of hosts.

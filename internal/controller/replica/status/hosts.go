@@ -60,9 +60,9 @@ func (r *Reader) GetHostStatuses(ctx context.Context, hosts []client.Host) ([]cl
 			faultsByHost[fault.HostID] = append(faultsByHost[fault.HostID], fault)
 		}
 	}
-	statuses := make([]client.HostStatus, len(hosts))
+	statuses, getStream := make([]client.HostStatus, len(hosts)), r.tracker.NewStreamLookup(len(hosts))
 	for index, host := range hosts {
-		stream, replicaName := r.tracker.GetStream(host.ID)
+		stream, replicaName := getStream(host.ID)
 		status := &statuses[index]
 		*status = client.HostStatus{
 			Host: host, Connected: stream.IsConnected(), AppliedVersion: versions.GetVersion(host.ID),
@@ -124,6 +124,7 @@ func (r *Reader) SummarizeHosts(ctx context.Context) (summary HostSummary, err e
 	for _, fault := range list.Faults {
 		summary.oldestPendingAge = max(summary.oldestPendingAge, time.Since(list.CommitTimes[fault]))
 	}
+	getStream := r.tracker.NewStreamLookup(len(hosts))
 	for index, host := range hosts {
 		if oldest[index].Version != 0 {
 			summary.oldestPendingAge = max(summary.oldestPendingAge, time.Since(oldest[index].CommitTime))
@@ -131,15 +132,16 @@ func (r *Reader) SummarizeHosts(ctx context.Context) (summary HostSummary, err e
 				summary.PendingCount++
 			}
 		}
-		if stream, replicaName := r.tracker.GetStream(host.ID); stream.IsConnected() {
+		if stream, replicaName := getStream(host.ID); stream.IsConnected() {
 			summary.ConnectedCounts[cmp.Or(replicaName, r.replica.Transport().Name())]++
-		} else if !host.Fenced && r.index.HasOpenInterval(host.ID) {
+		} else if !host.Fenced {
 			summary.disconnectedIDs = append(summary.disconnectedIDs, host.ID)
 		}
 		if !host.HasPrivilegedTunnelPort {
 			summary.WithoutPrivilegedTunnelPort = append(summary.WithoutPrivilegedTunnelPort, host.Name)
 		}
 	}
+	summary.disconnectedIDs = r.index.SelectSpanMembers(summary.disconnectedIDs)
 	return summary, nil
 }
 
