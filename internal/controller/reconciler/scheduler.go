@@ -14,13 +14,10 @@ const (
 	narrowWindowSize = 48 / shardCount
 	// A delta of classPaced is sent only within the first pacedWindowSize slots of the wide window. Once due, it counts as wide.
 	pacedWindowSize = 4 / shardCount
-	// Narrow deltas are overloaded if they have waited for overloadDelay, and would also wait if they got every turn. An older wide
-	// delta then takes their slot, except at every narrowTurnPeriod-th turn. Without the second condition, the lost turns
-	// would sustain the wait for as long as any wide delta is late.
-	overloadDelay    = 25 * time.Millisecond
+	// Narrow deltas that have waited for overloadDelay show an overload. An older wide delta then takes their slot, except at
+	// every narrowTurnPeriod-th turn. The lost turns would sustain a shorter wait for as long as any wide delta is late.
+	overloadDelay    = 100 * time.Millisecond
 	narrowTurnPeriod = 4
-	// maxNarrowExcess bounds the deltas after which a past overload has no effect.
-	maxNarrowExcess = 4096 / shardCount
 	// retryInterval is the time after which a backlog is examined again if no acknowledgment arrives.
 	retryInterval = 2 * time.Millisecond
 	// A switch that reports a slow disk, or whose last delta took slowRoundTrip, moves to a window of slowWindowSize. Enough of
@@ -46,7 +43,6 @@ type scheduler struct {
 	queues                   [classCount]sessionQueue
 	narrowWindow, wideWindow window
 	slowTiers                [slowTierCount]slowTier
-	narrowExcess             int // The length of a queue that takes every narrow request, and gets the turns of all classes.
 	narrowTurnCount          uint
 	signal                   chan struct{}
 	retryTimer               *time.Timer
@@ -134,9 +130,6 @@ func (c *scheduler) requestDelta(s *session, class deltaClass, now time.Time) {
 		c.enqueueSession(s, class, now)
 	}
 	s.isRequested[class] = true
-	if class < classWide {
-		c.narrowExcess = min(c.narrowExcess+1, maxNarrowExcess)
-	}
 }
 
 func (c *scheduler) enqueueSession(s *session, class deltaClass, now time.Time) {
@@ -167,8 +160,7 @@ func (c *scheduler) findNext(now time.Time) (*queueEntry, *window) {
 	}
 	isWideEarlier := wide != nil && selectEarlier(narrow, wide) == wide
 	if narrow != nil && c.narrowWindow.hasFreeSlot() {
-		isOverloaded := c.narrowExcess > narrowWindowSize && now.Sub(narrow.dueTime) > overloadDelay
-		if isWideEarlier && isOverloaded && c.narrowTurnCount%narrowTurnPeriod != 0 {
+		if isWideEarlier && now.Sub(narrow.dueTime) > overloadDelay && c.narrowTurnCount%narrowTurnPeriod != 0 {
 			return wide, &c.narrowWindow
 		}
 		return narrow, &c.narrowWindow
@@ -203,7 +195,7 @@ func (c *scheduler) takeNext(now time.Time) *session {
 	}
 	s := entry.session
 	s.clearRequests()
-	s.isInFlight, c.narrowExcess = true, max(c.narrowExcess-1, 0)
+	s.isInFlight = true
 	s.slot.acquire(selectedWindow, entry.requestTime, now)
 	if selectedWindow == &c.narrowWindow {
 		c.narrowTurnCount++
