@@ -7,7 +7,7 @@
  *   NoWorkWhileLagging  A replica that lags admits no switch whose stream is open.
  *   KeepsStream         The switch closes its stream only for a replica that has proved to be current.
  *   OneMove             Without a further fault, the switch sends at most one Hello to replicas that admit it together.
- *   ProofsDelivered     At rest without a current stream, each replica has the switch's commit proof, even if it refuses the switch.
+ *   ProofsDelivered     At rest without a current stream or a leader, each replica has the switch's commit proof, even if it refuses the switch.
  *   Served              At rest, the switch streams from a current replica if one has room, and from any replica if one has room.
  *
  *   pass
@@ -17,6 +17,8 @@
  *   fail OneMove -DNO_CANCELLATION_AT_HELLO
  *   fail ProofsDelivered -DDESIGN_PROOF_IN_HELLO_ONLY
  *   fail ProofsDelivered -DDESIGN_ASK_ONE_REPLICA
+ *   fail ProofsDelivered -DDESIGN_STAY_WITHOUT_LEADER
+ *   fail Served -DDESIGN_STAY_IF_ANY_PEER_LAGS
  *   fail Served -DNO_RENEWAL_OF_DEFERRED_REQUESTS
  */
 #include "property.h"
@@ -30,7 +32,7 @@ mtype = { Closed, Standby, Requested, Deferred, Admitted, Greeted, Streaming, Re
 typedef Replica { bool isCurrent = true, isFull, hasProof; mtype link = Closed; bool claimsStream };
 Replica replicas[REPLICA_COUNT];
 /* isFresh: the last message of the switch's stream came from a current replica, and has not expired. */
-bool isFresh = true;
+bool isFresh = true, hasLeader = true;
 byte faultCount, helloCount;
 
 #define self replicas[_pid]
@@ -44,6 +46,17 @@ byte faultCount, helloCount;
 #define hasRoom(index) (!replicas[index].isFull)
 #define isAvailable(index) (hasRoom(index) && replicas[index].isCurrent)
 #define lacksProof(index) (!replicas[index].hasProof)
+
+#define isCurrentReplica(index) replicas[index].isCurrent
+#define isLaggingPeer(index) (!isStreaming(index) && !replicas[index].isCurrent)
+/* The flag is_cluster_lagging in the messages of the switch's stream. */
+#if defined(DESIGN_STAY_WITHOUT_LEADER)
+#define isToldToStay (any(isStreaming) && !any(isCurrentReplica))
+#elif defined(DESIGN_STAY_IF_ANY_PEER_LAGS)
+#define isToldToStay (any(isStreaming) && hasLeader && any(isLaggingPeer))
+#else
+#define isToldToStay (any(isStreaming) && hasLeader && !any(isCurrentReplica))
+#endif
 
 inline closeOthers(closesStreams) {
   for (other : 0 .. REPLICA_COUNT - 1) {
@@ -82,6 +95,8 @@ end:
        isFresh = isFresh && !isStreaming(_pid);
        self.isCurrent = false; self.hasProof = false; self.link = Closed; self.claimsStream = false }
 
+  :: d_step { faultCount < MAX_FAULTS && _pid == 0 -> faultCount++; hasLeader = !hasLeader; printf("> hasLeader=%d\n", hasLeader) }
+
   /* The switch. */
   :: d_step { isFresh && isStreaming(_pid) && !self.isCurrent -> isFresh = false;
        printf("> the stream to replica %d is stale\n", _pid);
@@ -90,9 +105,9 @@ end:
 #endif
      }
 #ifdef DESIGN_ASK_ONE_REPLICA
-  :: d_step { !isFresh && (self.link == Closed || self.link == Standby) && !any(isStarting) && !any(isGreeted) && !any(isWaiting) ->
+  :: d_step { !isFresh && !isToldToStay && (self.link == Closed || self.link == Standby) && !any(isStarting) && !any(isGreeted) && !any(isWaiting) ->
 #else
-  :: d_step { !isFresh && (self.link == Closed || self.link == Standby) && !any(isStarting) && !any(isGreeted) ->
+  :: d_step { !isFresh && !isToldToStay && (self.link == Closed || self.link == Standby) && !any(isStarting) && !any(isGreeted) ->
 #endif
        self.claimsStream = any(isOpen);
        printf("> request to replica %d with has_stream=%d\n", _pid, self.claimsStream);
@@ -143,6 +158,6 @@ end:
 active proctype Monitor() {
 end:
   atomic { timeout ->
-    checkProperty(ProofsDelivered, any(servesCurrent) || !any(lacksProof));
+    checkProperty(ProofsDelivered, any(servesCurrent) || hasLeader || !any(lacksProof));
     checkProperty(Served, (any(servesCurrent) || !any(isAvailable)) && (any(isStreaming) || !any(hasRoom))) }
 }

@@ -194,8 +194,14 @@ func (a *Acceptor) runMonitors(ctx context.Context) {
 	}
 }
 
-// IsCurrent reports whether the replica takes switches that have a stream.
-func (a *Acceptor) IsCurrent() bool { return a.currency.getGate(true) == nil }
+// HasLagged reports whether the replica defers switches that have a stream, or has done so within period.
+func (a *Acceptor) HasLagged(period time.Duration) bool {
+	m := &a.currency
+	m.getGate(true)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Since(m.lagTime) < settlingDelay+period
+}
 
 // GetStandbyDelay returns about how long a switch should wait before it opens or replaces a standby. Those handshakes are half
 // of a reconnect storm's, and none is urgent.

@@ -122,6 +122,7 @@ func (t *Tracker) takeUnsentReport() []byte {
 	t.isTimerSet.Store(false)
 	report := &t.unsent
 	t.unsentVersions.moveVersions(report)
+	report.IsLagging = t.isLagging.Load()
 	if report.Complete {
 		report.Streams = slices.Collect(maps.Values(t.streams[localSource].byHostID))
 		report.UnclosedStreams = t.listUnclosedStreams()

@@ -160,7 +160,9 @@ type Report struct {
 	// If nonzero, the sender does not know which versions up to this one are pending, and asks for a page that ends there.
 	MissingVersion uint64 `protobuf:"varint,13,opt,name=missing_version,json=missingVersion,proto3" json:"missing_version,omitempty"`
 	// The answer to missing_version. It has the anchor of the request.
-	Page          *ChangePage `protobuf:"bytes,14,opt,name=page,proto3" json:"page,omitempty"`
+	Page *ChangePage `protobuf:"bytes,14,opt,name=page,proto3" json:"page,omitempty"`
+	// In a broadcast: the sender's state lags, or has lagged too recently for it to take other replicas' switches.
+	IsLagging     bool `protobuf:"varint,15,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *Report) GetPage() *ChangePage {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *Report) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
 }
 
 // A ChangePage has every version above after and up to last that its sender does not know to be enforced, in descending order.
@@ -759,7 +768,7 @@ var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescrip
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
-	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xc9\x04\n" +
+	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xe8\x04\n" +
 	"\x06Report\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\x12\x1a\n" +
@@ -776,7 +785,9 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\arelayed\x18\v \x03(\v2\".fabric.enforcement.RelayedStreamsR\arelayed\x12E\n" +
 	"\x10unclosed_streams\x18\f \x03(\v2\x1a.fabric.enforcement.StreamR\x0funclosedStreams\x12'\n" +
 	"\x0fmissing_version\x18\r \x01(\x04R\x0emissingVersion\x122\n" +
-	"\x04page\x18\x0e \x01(\v2\x1e.fabric.enforcement.ChangePageR\x04page\"s\n" +
+	"\x04page\x18\x0e \x01(\v2\x1e.fabric.enforcement.ChangePageR\x04page\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\x0f \x01(\bR\tisLagging\"s\n" +
 	"\n" +
 	"ChangePage\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +

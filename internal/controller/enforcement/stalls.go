@@ -12,16 +12,29 @@ func (table *streamTable) isSilent(now time.Time) bool {
 	return now.Sub(table.lastReportTime) > stallTimeout
 }
 
-// ListSilentReplicas returns the replicas whose streams still count although their reports are overdue at now.
-func (t *Tracker) ListSilentReplicas(now time.Time) (replicaNames []string) {
+// A Load describes the switches of one replica.
+type Load struct {
+	// StreamCount includes the streams whose switch does not answer.
+	StreamCount int
+	IsLagging   bool
+}
+
+// SetLagging sets what this replica reports as Load.IsLagging.
+func (t *Tracker) SetLagging(isLagging bool) { t.isLagging.Store(isLagging) }
+
+// ListLoads returns, by name, the loads of this replica and of those whose reports are not overdue at now.
+func (t *Tracker) ListLoads(now time.Time) map[string]Load {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	loads := map[string]Load{}
 	for name, table := range t.iterateActiveTables() {
-		if name != LocalReplica && table.isSilent(now) {
-			replicaNames = append(replicaNames, name)
+		if name == LocalReplica {
+			loads[name] = Load{len(table.byHostID), t.isLagging.Load()}
+		} else if !table.isSilent(now) {
+			loads[name] = Load{len(table.byHostID), table.isLagging}
 		}
 	}
-	return replicaNames
+	return loads
 }
 
 // ListStalledHosts returns the hosts that may have to leave another replica at now. These are all hosts of a silent replica,

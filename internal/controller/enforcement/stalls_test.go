@@ -20,7 +20,7 @@ func TestAllHostsOfASilentReplicaAreStalled(t *testing.T) {
 		partitionTime := time.Now()
 		advanceTime(stallTimeout + keepaliveInterval)
 		require.ElementsMatch(t, []uint64{1, 2}, b.ListStalledHosts(time.Now()))
-		require.Equal(t, []string{"a"}, b.ListSilentReplicas(time.Now()))
+		require.NotContains(t, b.ListLoads(time.Now()), "a")
 		require.Empty(t, b.ListStalledHosts(partitionTime))
 	})
 }

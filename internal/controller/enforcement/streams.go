@@ -26,6 +26,7 @@ type streamTable struct {
 	lastReportTime  time.Time
 	lastAdvanceTime time.Time // When a report last raised an applied version.
 	isSuspended     bool      // The replica is silent, so its streams count as disconnected.
+	isLagging       bool      // As in its last broadcast.
 	isComplete      bool      // A complete report has arrived.
 }
 
@@ -169,6 +170,9 @@ func (t *Tracker) mergeDirectStreams(replicaName string, report *Report) {
 	source := streamSource{replicaName: replicaName}
 	wasActive := t.isActive(source)
 	t.mergeStreams(source, report.Streams, report.Complete)
+	if isBroadcast := report.QueryId == 0 && report.ReplyId == 0 && report.MissingVersion == 0 && report.Page == nil; isBroadcast {
+		t.streams[source].isLagging = report.IsLagging
+	}
 	if report.Complete || !wasActive {
 		streams := slices.Collect(maps.Values(t.streams[source].byHostID))
 		t.relayStreams(&RelayedStreams{ReplicaName: replicaName, Streams: streams, Complete: true})

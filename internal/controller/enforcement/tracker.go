@@ -38,6 +38,7 @@ type Tracker struct {
 	flushSignal    chan struct{}
 	flushTimer     *time.Timer
 	isTimerSet     atomic.Bool
+	isLagging      atomic.Bool
 	// historySignal makes Run merge the deferred reports, if hasDeferred is set.
 	historySignal chan struct{}
 	hasDeferred   atomic.Bool

@@ -12,7 +12,11 @@ import (
 const (
 	balanceInterval = 250 * time.Millisecond
 	// Each interval moves one in redirectDivisor of the difference between two replicas.
-	redirectDivisor = 32
+	redirectDivisor = 16
+	// At most maxPendingRedirectCount switches are moving at a time, each for at most redirectTimeout. So the rate follows that at
+	// which the target admits them.
+	maxPendingRedirectCount = 128
+	redirectTimeout         = 5 * time.Second
 	// minImbalance keeps a small fabric from moving switches at all.
 	minImbalance     = 8
 	toleranceDivisor = 8
@@ -58,23 +62,31 @@ type balanceState struct {
 	// replicaCount is that of the running replicas, which last decreased at failureTime.
 	replicaCount int
 	failureTime  time.Time
+	// redirectTimes has the sessions that were told to move, and have not.
+	redirectTimes map[*session]time.Time
 }
 
-// rebalance redirects a few switches to the replica that has the fewest.
+// rebalance redirects a few switches to the replica that has the fewest, unless any replica lags.
 func (r *Reconciler) rebalance() {
-	if _, staleness := r.getStaleness(); staleness > heartbeatInterval {
-		return
-	}
-	streamCounts, addresses := r.config.Tracker.CountStreams(), r.config.Source.ListSwitchAddresses()
-	for _, replicaName := range r.config.Tracker.ListSilentReplicas(time.Now()) {
-		delete(streamCounts, replicaName)
+	streamCounts, addresses := map[string]int{}, r.config.Source.ListSwitchAddresses()
+	_, staleness := r.getStaleness()
+	isBusy := staleness > heartbeatInterval
+	for name, load := range r.config.Tracker.ListLoads(time.Now()) {
+		streamCounts[name], isBusy = load.StreamCount, isBusy || load.IsLagging
 	}
 	if len(streamCounts) < r.balance.replicaCount {
 		r.balance.failureTime = time.Now()
 	}
 	r.balance.replicaCount, r.balance.balancedTimes = len(streamCounts), updateBalancedTimes(r.balance.balancedTimes, streamCounts, addresses)
 	// Right after a failure, the counts lack the switches that have yet to fail over.
-	if address, count := planRedirects(streamCounts, addresses); count > 0 && time.Since(r.balance.failureTime) > failureDetectionDelay {
+	if isBusy || time.Since(r.balance.failureTime) < failureDetectionDelay {
+		return
+	}
+	maps.DeleteFunc(r.balance.redirectTimes, func(s *session, redirectTime time.Time) bool {
+		return s.ctx.Err() != nil || time.Since(redirectTime) > redirectTimeout
+	})
+	address, count := planRedirects(streamCounts, addresses)
+	if count = min(count, maxPendingRedirectCount-len(r.balance.redirectTimes)); count > 0 {
 		r.redirectSwitches(count, getMaxResidentCount(streamCounts), address)
 	}
 }
@@ -109,10 +121,13 @@ func (r *Reconciler) redirectSwitches(maxCount, maxResidentCount int, address st
 			residentCount++
 			return false
 		}
-		return s.previousAddress == address
+		return s.previousAddress == address && r.balance.redirectTimes[s].IsZero()
 	})
-	if excessCount := residentCount - maxResidentCount; len(advised) == 0 && excessCount > 0 {
-		advised = r.selectSessions(min(maxCount, excessCount), func(s *session) bool { return !r.isDisplaced(s) })
+	if excessCount := residentCount - maxResidentCount - len(r.balance.redirectTimes); len(advised) == 0 && excessCount > 0 {
+		advised = r.selectSessions(min(maxCount, excessCount), func(s *session) bool { return !r.isDisplaced(s) && r.balance.redirectTimes[s].IsZero() })
+	}
+	for _, s := range advised {
+		r.balance.redirectTimes[s] = time.Now()
 	}
 	r.metrics.redirects.Add(float64(len(advised)))
 	broadcastMessage(advised, &protocol.ReplicaMessage{PreferredAddress: address})

@@ -124,6 +124,8 @@ func (f *fixture) GetQuorumContactTime() time.Time {
 
 func (f *fixture) CommitInstallation(context.Context, pki.Identity, uint64) error { return nil }
 
+func (f *fixture) HasLeader() bool { return !f.lacksQuorum.Load() }
+
 func (f *fixture) HasCompleteReports() bool { return true }
 
 func (f *fixture) VerifyCommitProof(context.Context, []byte) error { return nil }

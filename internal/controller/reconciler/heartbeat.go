@@ -40,6 +40,7 @@ func (s *session) stampLiveness(message *protocol.ReplicaMessage) {
 		staleness = maxReportedStaleness
 	}
 	message.StalenessMilliseconds = uint32(staleness.Milliseconds())
+	message.IsClusterLagging = s.reconciler.isClusterLagging.Load() && !s.isRejected.Load()
 	message.FeatureLevel = protocol.FeatureLevel
 	s.recordHeartbeat(offset, staleness)
 }

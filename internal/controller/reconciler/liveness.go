@@ -33,6 +33,7 @@ func (r *Reconciler) runMaintenance(ctx context.Context) {
 			return
 		case <-ticks:
 			r.updateIsolation()
+			r.updateLag()
 			r.store.mutex.Lock()
 			r.updateCongestion()
 			r.store.mutex.Unlock()

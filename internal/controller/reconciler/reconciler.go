@@ -69,6 +69,8 @@ type Source interface {
 	GetConfirmedTime() time.Time
 	// GetQuorumContactTime returns when the replica last had messages from a majority of the voters.
 	GetQuorumContactTime() time.Time
+	// HasLeader reports whether the replica knows a leader.
+	HasLeader() bool
 	// HasCompleteReports reports whether the replica is current, and the tracker has the unclosed streams of the reachable replicas.
 	HasCompleteReports() bool
 	// VerifyCommitProof returns an error that wraps ErrDiverged if the cluster lacks the proven version. It waits for a
@@ -111,15 +113,16 @@ type Config struct {
 
 // A Reconciler serves switch streams.
 type Reconciler struct {
-	config       Config
-	metrics      *metrics
-	startTime    time.Time // The origin of the times that are kept as offsets.
-	acceptor     *acceptor.Acceptor
-	planner      *resync.Planner
-	chunkPermits chan struct{}
-	isIsolated   atomic.Bool
-	isStopping   atomic.Bool
-	connections  sync.Map // The keys are the open *queuedConnection values.
+	config           Config
+	metrics          *metrics
+	startTime        time.Time // The origin of the times that are kept as offsets.
+	acceptor         *acceptor.Acceptor
+	planner          *resync.Planner
+	chunkPermits     chan struct{}
+	isIsolated       atomic.Bool
+	isClusterLagging atomic.Bool
+	isStopping       atomic.Bool
+	connections      sync.Map // The keys are the open *queuedConnection values.
 
 	store             logStore
 	congestedNetworks atomic.Pointer[map[uint64]bool]
@@ -144,7 +147,7 @@ func New(config Config) *Reconciler {
 		store:        logStore{logs: updatelog.Store{}, loads: loadTable{}, backlog: backlog{sizes: map[uint64]int{}}},
 		standbys:     map[uint64]*session{},
 	}
-	r.acceptor = newAcceptor(r)
+	r.acceptor, r.balance.redirectTimes = newAcceptor(r), map[*session]time.Time{}
 	for index := range r.shards {
 		r.shards[index] = newShard(r)
 	}

@@ -16,10 +16,6 @@ const (
 	stallCheckInterval = 40 * time.Millisecond
 	// stallReportInterval separates the reports to one standby.
 	stallReportInterval = 250 * time.Millisecond
-	// Each stream above maxUndelayedStreamCount delays the report of a stall or an isolation by failoverDelayPerStream.
-	maxUndelayedStreamCount = 1500
-	failoverDelayPerStream  = 100 * time.Microsecond
-	maxFailoverDelay        = 600 * time.Millisecond
 )
 
 // serveStandby returns the message that ends the standby.
@@ -101,15 +97,10 @@ func (r *Reconciler) closeStandbys() {
 	}
 }
 
-// getFailoverDelay weighs a stall against the cost of moving a replica's switches. All replicas have about equally many.
-func (r *Reconciler) getFailoverDelay() time.Duration {
-	return min(time.Duration(max(0, r.acceptor.CountStreams()-maxUndelayedStreamCount))*failoverDelayPerStream, maxFailoverDelay)
-}
-
 // reportStalledStreams judges the other replicas as of the last contact with a majority. So a replica that was itself
 // paused or isolated accuses no other. One that lags has nothing better to offer.
 func (r *Reconciler) reportStalledStreams() {
-	if !r.acceptor.IsCurrent() {
+	if r.hasLagged() {
 		return
 	}
 	hostIDs := r.config.Tracker.ListStalledHosts(r.config.Source.GetQuorumContactTime().Add(-r.getFailoverDelay()))

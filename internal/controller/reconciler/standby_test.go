@@ -40,23 +40,6 @@ func testStandbyLearnsOfASilentReplicaAndBecomesAStream(t *testing.T) {
 	f.waitForAppliedVersion(1, s.Synchronize(version).Version)
 }
 
-func TestRedirectKeepsTheStream(t *testing.T) {
-	testutil.Simulate(t, testRedirectKeepsTheStream)
-}
-
-func testRedirectKeepsTheStream(t *testing.T) {
-	f := newFixture(t)
-	current := f.startSwitch(1)
-	f.reconciler.redirectSwitches(1, 0, "other")
-	current.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {
-		if message.Delta != nil {
-			current.Acknowledge() // An empty delta.
-		}
-		return message.PreferredAddress == "other"
-	})
-	f.waitForAppliedVersion(1, current.Synchronize(f.putRules(1, 1, 1)).Version)
-}
-
 func TestNewerStandbyAndHandoverCloseAStandby(t *testing.T) {
 	testutil.Simulate(t, testNewerStandbyAndHandoverCloseAStandby)
 }

@@ -69,6 +69,8 @@ func (s targetSource) WaitCurrent(ctx context.Context) error {
 	return s.waitForRaise(ctx)
 }
 
+func (s targetSource) HasLeader() bool { return s.node.GetStatus().Leader != "" }
+
 func (s targetSource) GetConfirmedTime() time.Time { return s.node.GetConfirmedTime() }
 
 func (s targetSource) GetQuorumContactTime() time.Time { return s.node.GetQuorumContactTime() }

@@ -53,6 +53,26 @@ func TestLagOfAllReplicasCostsNoHandshakeOrHello(t *testing.T) {
 	})
 }
 
+func TestSwitchAsksNoOtherReplicaWhileItsOwnSaysThatAllLag(t *testing.T) {
+	for _, endLag := range []func(*harness){
+		func(h *harness) { h.isClusterLagging = false },
+		func(h *harness) { h.modes[h.streams[0].address] = modePaused },
+		func(h *harness) { h.modes[h.streams[0].address] = modeStopped },
+	} {
+		runWithReplicas(t, true, func(t *testing.T, h *harness) {
+			h.startAgent(t)
+			h.requireStandbyAfter(t, 2*minStandbyDelay)
+			clear(h.requests)
+			h.isClusterLagging, h.modes[h.streams[0].address] = true, modeStale
+			h.advanceClock(time.Minute)
+			require.Empty(t, h.requests)
+			endLag(h)
+			h.advanceClock(protocol.StalenessLimit + 10*replicaTick)
+			require.True(t, h.agent.GetStatus().IsSynchronized)
+		})
+	}
+}
+
 func TestSwitchMovesOnceToTheReplicasThatBecomeCurrent(t *testing.T) {
 	for _, currentIndexes := range [][]int{{0}, {1}, {0, 1}} {
 		runWithAdmission(t, func(t *testing.T, h *harness) {

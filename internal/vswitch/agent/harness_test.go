@@ -50,17 +50,18 @@ type harness struct {
 	agent *Agent
 
 	// The test's goroutine holds the mutex except during advanceClock.
-	mutex     sync.Mutex
-	source    *flowtabletest.Source
-	modes     map[string]replicaMode
-	streams   []*fakeStream
-	standbys  []*fakeStream
-	dialCount int
-	hellos    []*protocol.Hello
-	received  []*protocol.SwitchMessage
-	reports   []appliedreport.Report
-	steps     []string
-	storeErr  error
+	mutex            sync.Mutex
+	source           *flowtabletest.Source
+	modes            map[string]replicaMode
+	streams          []*fakeStream
+	standbys         []*fakeStream
+	dialCount        int
+	hellos           []*protocol.Hello
+	received         []*protocol.SwitchMessage
+	reports          []appliedreport.Report
+	steps            []string
+	storeErr         error
+	isClusterLagging bool
 	// hasAdmission is false for replicas of 0.3.0, which ignore admission requests.
 	hasAdmission                          bool
 	requests                              map[string][]*protocol.AdmissionRequest // By address.
@@ -405,7 +406,7 @@ func (h *harness) buildMessage(s *fakeStream) *protocol.ReplicaMessage {
 		message.StandbyStatus.AcceptsAdmissionRequest = h.hasAdmission
 	}
 	if mode == modeStale {
-		message.StalenessMilliseconds = 60_000
+		message.StalenessMilliseconds, message.IsClusterLagging = 60_000, h.isClusterLagging
 	}
 	s.heartbeatTime = time.Now().Add(heartbeatInterval)
 	return message

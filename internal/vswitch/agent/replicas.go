@@ -81,7 +81,7 @@ type replicaSet struct {
 	confirmedTime time.Time
 	// synchronizedAddress is that of the replica that sent the latest resync, unless that has redirected the switch.
 	synchronizedAddress string
-	// hedgeTime is the earliest time to open another stream. hedgeTime <= freshUntil.
+	// hedgeTime is the earliest time to open another stream. It exceeds freshUntil only while all replicas lag.
 	hedgeTime time.Time
 	// extendedHedgeDelay replaces transferHedgeDelay from a discarded transfer until the next delta. Otherwise it is 0.
 	extendedHedgeDelay time.Duration
@@ -226,9 +226,9 @@ func (s *replicaSet) recordProgress(current *stream) {
 	s.scheduleAttempt(delay)
 }
 
-// recordMessage notes a message with the given staleness. A fresh message closes all other streams.
-func (s *replicaSet) recordMessage(current *stream, staleness time.Duration) {
-	now, freshness := time.Now(), protocol.StalenessLimit-staleness
+// recordMessage postpones the next attempt. A fresh message also closes all other streams.
+func (s *replicaSet) recordMessage(current *stream, message *protocol.ReplicaMessage) {
+	now, staleness, freshness := time.Now(), message.GetStaleness(), message.GetRemainingFreshness()
 	s.confirmedTime = getLaterTime(s.confirmedTime, now.Add(-staleness))
 	if current.answered != nil {
 		close(current.answered)
@@ -242,7 +242,13 @@ func (s *replicaSet) recordMessage(current *stream, staleness time.Duration) {
 		s.hedgeTime = s.freshUntil
 		s.closeOtherStreams(current)
 	}
-	if !wasStale || !current.isStale {
+	wasClusterLagging := current.isClusterLagging
+	if current.isClusterLagging = message.IsClusterLagging; current.isClusterLagging {
+		s.hedgeTime = now.Add(protocol.StalenessLimit)
+	} else if wasClusterLagging && current.isStale {
+		s.hedgeTime = s.freshUntil
+	}
+	if !wasStale || !current.isStale || wasClusterLagging || current.isClusterLagging {
 		s.scheduleAttempt(0)
 	}
 }
@@ -266,7 +272,10 @@ func (s *replicaSet) recordFailure(failed *stream, cause error) {
 		failed.replica.retryTime = now
 	}
 	if s.freshUntil.After(now) {
-		s.freshUntil, s.hedgeTime = now, now
+		s.freshUntil = now
+	}
+	if s.hedgeTime.After(now) {
+		s.hedgeTime = now
 	}
 	s.scheduleAttempt(0)
 }

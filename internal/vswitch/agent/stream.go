@@ -38,6 +38,7 @@ type stream struct {
 	hasMessage       bool // The replica has answered the Hello.
 	isUploading      bool // The replica has requested entry hashes, and sent no difference yet.
 	isHeld           bool
+	isClusterLagging bool // As in the last message.
 	isStale          bool
 	isSynchronized   bool
 	isRedirectTarget bool // The stream was opened by a redirect.
@@ -184,7 +185,7 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 		a.status.setWaitingStream(s)
 	}
 	// Freshness counts from the end of processing, so that a slow disk is not taken for a silent replica.
-	defer a.replicas.recordMessage(s, message.GetStaleness())
+	defer a.replicas.recordMessage(s, message)
 	if message.Outdated != nil {
 		a.discardOutdatedTable(s, message.Outdated)
 	}

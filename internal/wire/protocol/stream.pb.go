@@ -222,8 +222,10 @@ type ReplicaMessage struct {
 	PreferredAddress    string         `protobuf:"bytes,13,opt,name=preferred_address,json=preferredAddress,proto3" json:"preferred_address,omitempty"`
 	GrantResponse       *GrantResponse `protobuf:"bytes,14,opt,name=grant_response,json=grantResponse,proto3" json:"grant_response,omitempty"`
 	GranteeConfirmation *GranteeCheck  `protobuf:"bytes,15,opt,name=grantee_confirmation,json=granteeConfirmation,proto3" json:"grantee_confirmation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if the replica has a leader, and every replica that it hears lags too. The switch then asks no other while messages arrive.
+	IsClusterLagging bool `protobuf:"varint,16,opt,name=is_cluster_lagging,json=isClusterLagging,proto3" json:"is_cluster_lagging,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaMessage) Reset() {
@@ -359,6 +361,13 @@ func (x *ReplicaMessage) GetGranteeConfirmation() *GranteeCheck {
 		return x.GranteeConfirmation
 	}
 	return nil
+}
+
+func (x *ReplicaMessage) GetIsClusterLagging() bool {
+	if x != nil {
+		return x.IsClusterLagging
+	}
+	return false
 }
 
 // Standby is the first message of a connection that stays idle until the switch needs it and sends a Hello.
@@ -2143,7 +2152,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\rgrant_request\x18\b \x01(\v2\x1d.fabric.protocol.GrantRequestR\fgrantRequest\x12B\n" +
 	"\rgrantee_check\x18\t \x01(\v2\x1d.fabric.protocol.GranteeCheckR\fgranteeCheck\x12N\n" +
 	"\x11admission_request\x18\n" +
-	" \x01(\v2!.fabric.protocol.AdmissionRequestR\x10admissionRequest\"\xa7\a\n" +
+	" \x01(\v2!.fabric.protocol.AdmissionRequestR\x10admissionRequest\"\xd5\a\n" +
 	"\x0eReplicaMessage\x125\n" +
 	"\x16staleness_milliseconds\x18\x01 \x01(\rR\x15stalenessMilliseconds\x12,\n" +
 	"\x05delta\x18\x02 \x01(\v2\x16.fabric.protocol.DeltaR\x05delta\x12O\n" +
@@ -2162,7 +2171,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x0estandby_status\x18\f \x01(\v2\x1e.fabric.protocol.StandbyStatusR\rstandbyStatus\x12+\n" +
 	"\x11preferred_address\x18\r \x01(\tR\x10preferredAddress\x12E\n" +
 	"\x0egrant_response\x18\x0e \x01(\v2\x1e.fabric.protocol.GrantResponseR\rgrantResponse\x12P\n" +
-	"\x14grantee_confirmation\x18\x0f \x01(\v2\x1d.fabric.protocol.GranteeCheckR\x13granteeConfirmation\"\t\n" +
+	"\x14grantee_confirmation\x18\x0f \x01(\v2\x1d.fabric.protocol.GranteeCheckR\x13granteeConfirmation\x12,\n" +
+	"\x12is_cluster_lagging\x18\x10 \x01(\bR\x10isClusterLagging\"\t\n" +
 	"\aStandby\"\x98\x01\n" +
 	"\rStandbyStatus\x12*\n" +
 	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\x12:\n" +
