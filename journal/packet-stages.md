@@ -32,3 +32,26 @@ A cache entry is padded to 128 bytes, and a larger one does not compile. `Result
 | DNS, metadata | `isToService`, and a queue in `handleUnforwardedFrame`. |
 | IPv6 | The parser, which must refuse IPv4-mapped addresses; `selectSegment`, which refuses IPv6 until the classifiers and the address index have it. |
 | Encryption | Another `encapsulation`. Its `getOverhead` sets the guests' MTU. |
+
+## Results
+
+Release 0.3.0 against d03f810, which also has [the limit on the uplink's backlog](uplink-backlog.md), in ten alternating rounds on 32 vCPUs (AMD EPYC).
+A round ran `benchmarks/datapath --systems fabric --groups throughput` three times at once, on separate CPUs, and took the best of three for each Go benchmark.
+The columns are medians of the first four rounds, which had at most 0.2% CPU steal. The other rounds had up to 9%, and more of it for 0.3.0.
+
+| Measure | 0.3.0 | Now | Change | In all ten rounds |
+| --- | --- | --- | --- | --- |
+| One TCP stream with guest offloads, Gbit/s | 6.67 (5.81 to 7.99) | 6.53 (5.87 to 7.62) | -2.1% | +4.8% |
+| The same without, Gbit/s | 3.94 (3.42 to 4.35) | 3.81 (3.36 to 4.37) | -3.2% | -0.8% |
+| 64-byte packets over 10,000 flows, kpps | 314 (288 to 340) | 326 (305 to 332) | +3.8% | +9.4% |
+| `Pipeline`, 8 flows, ns | 174 | 177 | +1.5% | |
+| `Pipeline`, 10,000 flows, ns | 195 | 192 | -1.2% | |
+| `Lookup`, one flow, ns | 21 | 14 | -34.5% | |
+| `Lookup`, 100,000 flows, ns | 120 | 117 | -1.9% | |
+| `Lookup`, a miss, ns | 947 | 957 | +1.1% | |
+| `Decide`, 20 rules, ns | 566 | 558 | -1.3% | |
+| `Decide`, 500 rules, ns | 748 | 761 | +1.7% | |
+| `Decide`, 5,000 rules, ns | 1862 | 1880 | +0.9% | |
+
+The TCP figures vary by over 10% between runs, so they neither show nor exclude a loss of 3%. The hit of one flow is faster, probably because the key is now packed in place.
+A first version recorded the local segment as a dependency in two stages, and its `Decide` with 20 rules was about 6% slower.
