@@ -47,3 +47,10 @@ on real timers. Sessions are now per port and peer, periodic transfers end with 
 
 The previous release counts a message of format 2 as a drop. So a migration starts in format 1, with a marker in the high half of the
 sequence number. That release imports the message. This one answers that it has format 2, and gets the entries again with their TCP options.
+
+## Dropping format 1 and signed requests (0.4.0)
+
+- A switch sends only format 2, and proves a pull only with a grant. It still answers the offers of 0.3.0, and skips the signature in its requests.
+- An offer also told the receiver that entries without a session were harmless. Without it, they count as `unexpected_control` only if the table shows their sender as fenced.
+  A marker for a session's first message would have kept the count for strangers, at the price of a state in each session.
+- With switches of 0.3.0 and 0.4.0 on four hosts, 280 TCP connections survived three migrations, four moves and the upgrades between them. A host of 0.3.0 counted one `unexpected_control`.

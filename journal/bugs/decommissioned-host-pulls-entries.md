@@ -28,5 +28,5 @@ A decommissioned host obtained, and thereby deleted, later connection entries.
 - **Test:** `TestGrantOfDecommissionedHostIsRefused` (it got 100; on the programs it got 20 of 20, and now gets none),
   `TestHostWithoutCurrentGrantGetsNoAnswer` (it was answered in all four states), `TestNextHostGetsEntriesWithItsGrant`,
   `TestPullRequestsGrantUntilItHasCurrentOne`, `TestGrantOfPortWithoutRecordGetsEmptyTransfer`, `TestHostGetsGrantOnlyForItsUnfencedBinding`,
-  `TestRestartedSwitchStillUsesGrants`, `TestRequesterWithEarlierTableGetsNoEntries` (it got 100), `TestReturningPortGetsRetainedEntries`
+  `TestRequesterWithEarlierTableGetsNoEntries` (it got 100), `TestReturningPortGetsRetainedEntries`
   (it had none). `TestKnownBugGrantOutlivesItsBinding` is an expected failure.

@@ -9,4 +9,4 @@ On a lossy link, a migration's target got the connection entries far more slowly
   for the offer too.
 - **Fix:** It offers again only once the timeout has reached its maximum. The same transfer took 22 s.
 - **Cost:** A peer that is rolled back to 766c48d during a migration is noticed about 1.1 s later.
-- **Test:** `TestLostMessageOfMigrationIsRepeatedWithoutOffer` (entries were missing).
+- **Test:** `TestLostMessageOfMigrationIsRepeated` (entries were missing).

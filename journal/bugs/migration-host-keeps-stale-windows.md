@@ -10,5 +10,5 @@ A TCP connection stalled after a switch-over to a host that had lost copies of i
 - **Fix:** An entry records whether each end's last segment was local or tunneled. During a migration a change forgets the windows, and
   they keep being learned while both are tunneled. Every arrival of a port forgets them, also during a migration.
 - **Cost:** A byte of each side of an entry, which an earlier release ignores, and a store for each TCP segment (not measured).
-- **Test:** `TestTargetOfBothEndsJudgesNoWindowsAfterLoss` (it stalled), seed 9356 of `TestRandomMovesKeepConnections`, and seeds 9077, 13288
+- **Test:** `TestTargetOfBothEndsEvaluatesNoWindowsAfterLoss` (it stalled), seed 9356 of `TestRandomMovesKeepConnections`, and seeds 9077, 13288
   and 18079 of the variant with loss.

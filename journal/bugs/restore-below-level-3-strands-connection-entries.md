@@ -13,3 +13,4 @@ After a restore from feature level 3 to 2, a port that left a host without a con
   replica or the new host is also downgraded, the previous host answers only once it has reached the restored cluster.
 - **Test:** `TestHostThatRequiresNoGrantsGetsEntriesOfOneThatDoes` (it got 0 of 100), `TestGrantIsRequestedFromEveryReplicaThatSupportsIt`,
   `TestRequestWithGrantFitsMessage`. On the programs, 4 of 4 connections work, and a decommissioned host still gets 0 of 20 entries.
+- **Since 0.4.0:** Every pull uses a grant, and a restore raises the level to 3, so the case and the switch's tests of it are gone.
