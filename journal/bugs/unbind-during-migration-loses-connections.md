@@ -9,5 +9,4 @@ An unbind that ended a migration discarded the entries after 30 s.
 - **Fix:** A host releases entries once the port has left and the host that pulled them, or to which the table binds it, has acknowledged
   all. Otherwise it releases them after 15 minutes.
 - **Cost:** A port that stays unbound for over 15 minutes loses its entries even if it returns to the same host.
-- **Test:** `TestUnbindDuringMigrationKeepsEntriesUntilPullTimeout` (no entries arrived). `TestHostWithoutCurrentGrantGetsNoAnswer` now
-  lets its certificate expire before the port leaves.
+- **Test:** `TestUnbindDuringMigrationKeepsEntriesUntilPullTimeout` (no entries arrived).
