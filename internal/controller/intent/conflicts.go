@@ -51,14 +51,16 @@ func (t *transaction) findConflictingRule(rule *Rule) (conflicting *Rule) {
 		return nil
 	}
 	// Target groups are not compared: a port can join any two groups.
-	box := newMatchBox(rule, remote)
+	var box matchBox
 	isConflicting := func(other *Rule) bool {
 		otherRemote, canMatch := t.getRemoteMatch(other)
 		return canMatch && rule.IPVersion == other.IPVersion && new(newMatchBox(other, otherRemote)).overlaps(&box)
 	}
 	scannedCount := 0
 	t.networksByID[rule.NetworkID].scanBucket(rule.GetOppositeBucket(), func(other *Rule) bool {
-		scannedCount++
+		if scannedCount++; scannedCount == 1 { // Most buckets are empty.
+			box = newMatchBox(rule, remote)
+		}
 		if isConflicting(other) {
 			conflicting = other
 		}
