@@ -10,11 +10,11 @@ package compiler
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
 	"sync"
 
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -47,18 +47,15 @@ type SegmentChange struct {
 func New(state *intent.State) *Compiler {
 	networks := slices.Collect(state.Networks())
 	sets := make([]*flowtable.EntrySet, len(networks))
-	var workers sync.WaitGroup
-	workerCount := runtime.GOMAXPROCS(0)
-	for worker := range min(workerCount, len(networks)) {
-		workers.Go(func() {
-			var entries []flowtable.Entry
-			for index := worker; index < len(networks); index += workerCount {
-				entries = appendAllEntries(entries[:0], state, networks[index])
-				sets[index], _ = flowtable.NewEntrySet(networks[index].ID).Apply(entries, nil)
-			}
-		})
-	}
-	workers.Wait()
+	const taskCount = 64
+	_ = collection.RunParallel(min(taskCount, len(networks)), func(task int) error {
+		var entries []flowtable.Entry
+		for index := task; index < len(networks); index += taskCount {
+			entries = appendAllEntries(entries[:0], state, networks[index])
+			sets[index] = flowtable.BuildEntrySet(networks[index].ID, entries)
+		}
+		return nil
+	})
 	c := &Compiler{state: state, segments: make(map[uint64]segment, len(networks))}
 	for index, network := range networks {
 		c.segments[network.ID] = segment{network.TenantID, sets[index]}

@@ -30,6 +30,8 @@ type applyQueue struct {
 	applierWake chan struct{}
 	applyTasks  []applyTask
 	queuedIndex uint64 // Of the last queued entry.
+	// cachedIndex is the end of the stored increments when the engine started. The commands up to it are not decoded ahead.
+	cachedIndex uint64
 	// unfinishedTaskCount includes the tasks that the applier has taken from applyTasks.
 	unfinishedTaskCount atomic.Int64
 }
@@ -44,6 +46,7 @@ type applier struct {
 	batchSize int // Of commands, in bytes.
 	replaySize
 	isSavingSnapshot bool
+	incrementChain
 }
 
 // queueCommittedEntries handles a MsgStorageApply. An idle applier decodes the entries itself, which saves a wake-up.
@@ -62,7 +65,7 @@ func (e *engine) queueCommittedEntries(message *raftpb.Message) {
 func (e *engine) decodeCommands(entries []*raftpb.Entry) []any {
 	decoded := make([]any, len(entries))
 	for index, entry := range entries {
-		if content, err := decodeEntry(entry); err == nil && !isMembershipChange(entry) {
+		if content, err := decodeEntry(entry); err == nil && !isMembershipChange(entry) && entry.GetIndex() > e.cachedIndex {
 			decoded[index] = e.node.config.StateMachine.Decode(content.body)
 		}
 	}
@@ -136,8 +139,9 @@ func (e *engine) applyEntry(entry *raftpb.Entry, decoded any) error {
 		e.flushCommands()
 	}
 	a.position = Position{e.epoch, entry.GetTerm(), entry.GetIndex()}
+	a.chainSize += int64(len(entry.Data) + entryOverhead)
 	// The replay after a failed snapshot must not make that one due again, which would stop each new engine.
-	if entry.GetIndex() > e.node.stateIndex || e.node.snapshotErr.Load() == nil {
+	if entry.GetIndex() > a.chainIndex && (entry.GetIndex() > e.node.stateIndex || e.node.snapshotErr.Load() == nil) {
 		a.entryCount, a.byteCount = a.entryCount+1, a.byteCount+len(entry.Data)
 	}
 	if len(entry.Data) == 0 {
@@ -154,6 +158,9 @@ func (e *engine) applyEntry(entry *raftpb.Entry, decoded any) error {
 		return e.applyMembershipChange(content)
 	}
 	if entry.GetIndex() > e.node.stateIndex {
+		if entry.GetIndex() <= e.cachedIndex { // The increments could not be loaded.
+			decoded = e.node.config.StateMachine.Decode(content.body)
+		}
 		a.commands = append(a.commands, Entry{Position: a.position, Command: content.body, Decoded: decoded})
 		a.sequences = append(a.sequences, content.sequence)
 		a.batchSize += len(entry.Data)

@@ -22,7 +22,11 @@ func (discardingMachine) Apply([]Entry)     {}
 func (discardingMachine) Snapshot() func(io.Writer) error {
 	return func(io.Writer) error { return nil }
 }
-func (discardingMachine) LoadSnapshot(Position, io.Reader) (func(), error) { return func() {}, nil }
+func (discardingMachine) CaptureIncrement() func(io.Writer) error { return nil }
+
+func (discardingMachine) LoadSnapshot(Position, io.Reader, ...[]byte) (func(), error) {
+	return func() {}, nil
+}
 
 // BenchmarkCommit proposes 300-byte commands at a fixed rate, on three replicas in turn. The CPU
 // time is that of all three together.

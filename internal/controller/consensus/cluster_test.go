@@ -33,8 +33,11 @@ type commandList struct {
 	commands []string
 	position Position
 	// isSnapshotEndless makes snapshots consist of white space until it is cleared.
-	isSnapshotEndless atomic.Bool
-	isSnapshotFailing atomic.Bool
+	isSnapshotEndless    atomic.Bool
+	isSnapshotFailing    atomic.Bool
+	isIncrementMalformed atomic.Bool
+	capturedCount        int // The commands before the next increment.
+	appliedCount         atomic.Int64
 }
 
 func (l *commandList) Decode(command []byte) any { return string(command) }
@@ -43,6 +46,7 @@ func (l *commandList) Apply(entries []Entry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for index, entry := range entries {
+		l.appliedCount.Add(1)
 		entries[index].Result = len(l.commands)
 		entries[index].TransactionCount = bytes.Count(entry.Command, []byte("command-"))
 		l.commands, l.position = append(l.commands, entry.Decoded.(string)), entry.Position
@@ -70,13 +74,28 @@ func (l *commandList) Snapshot() func(io.Writer) error {
 	}
 }
 
-func (l *commandList) LoadSnapshot(position Position, state io.Reader) (install func(), err error) {
+func (l *commandList) CaptureIncrement() func(io.Writer) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var added any = l.commands[l.capturedCount:]
+	if l.capturedCount = len(l.commands); l.isIncrementMalformed.Load() {
+		added = "malformed"
+	}
+	return func(writer io.Writer) error { return json.NewEncoder(writer).Encode(added) }
+}
+
+func (l *commandList) LoadSnapshot(position Position, state io.Reader, increments ...[]byte) (install func(), err error) {
 	var commands []string
 	err = json.NewDecoder(state).Decode(&commands)
+	for _, increment := range increments {
+		var added []string
+		err = errors.Join(err, json.Unmarshal(increment, &added))
+		commands = append(commands, added...)
+	}
 	return func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.commands, l.position = commands, position
+		l.commands, l.position, l.capturedCount = commands, position, len(commands)
 	}, err
 }
 

@@ -89,9 +89,12 @@ type StateMachine interface {
 	Apply(entries []Entry)
 	// Snapshot captures the current state cheaply. The returned function runs concurrently with Apply.
 	Snapshot() func(io.Writer) error
-	// LoadSnapshot decodes a later state, unless that is an empty initial one. Like Decode, it must not use the current state.
-	// The returned function, which may never be called, replaces that state.
-	LoadSnapshot(position Position, state io.Reader) (install func(), err error)
+	// CaptureIncrement is like Snapshot, for the changes since its previous call or since the installation of a loaded state. It returns
+	// nil if it cannot tell them.
+	CaptureIncrement() func(io.Writer) error
+	// LoadSnapshot decodes a later state, unless that is an empty initial one, from a snapshot and the increments that continue it up to
+	// position. Like Decode, it must not use the current state. The returned function, which may never be called, replaces that state.
+	LoadSnapshot(position Position, state io.Reader, increments ...[]byte) (install func(), err error)
 }
 
 // A DiskOperation is the argument of Config.DiskHook.
@@ -127,7 +130,8 @@ type Config struct {
 	ExpectedVoterCount int
 	// CompletionIndex is the result of GetCompletionIndex in an earlier run, or 0. With it, voters may be removed again.
 	CompletionIndex uint64
-	// SnapshotEntryCount is the most log entries between snapshots. Half as many stay in memory after one. The default is 50,000.
+	// SnapshotEntryCount is the most log entries after a snapshot or an increment. Half as many stay in memory after a snapshot.
+	// The default is 50,000.
 	SnapshotEntryCount int
 	// GetCommandSize returns the size of a command after decompression. It may be nil.
 	GetCommandSize func(command []byte) int
@@ -141,6 +145,8 @@ type Config struct {
 	// DiskHook runs before each DiskOperation. Tests block in it to delay the operation, or return an error to fail it. It may be nil.
 	DiskHook func(DiskOperation) error
 
+	// incrementTransactionCount replaces defaultIncrementTransactionCount unless it is 0.
+	incrementTransactionCount int
 	// isDiskFull replaces raftstore.IsDiskFull unless it is nil.
 	isDiskFull func(*durable.Directory) bool
 }

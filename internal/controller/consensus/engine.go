@@ -100,14 +100,14 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 		id:  contents.ID, clusterID: contents.Snapshot.ClusterID, epoch: contents.Snapshot.Epoch,
 		nonce: rand.Uint64(), state: contents.State, followers: map[uint64]*followerState{},
 		writeQueue:    writeQueue{writerWake: make(chan struct{}, 1), storedCommit: contents.Commit},
-		applyQueue:    applyQueue{applierWake: make(chan struct{}, 1)},
+		applyQueue:    applyQueue{applierWake: make(chan struct{}, 1), cachedIndex: getEndPosition(contents.Snapshot, contents.Increments).Index},
 		proposalQueue: proposalQueue{proposals: map[uint64]*proposal{}},
 		linkProber:    linkProber{echoTicks: map[string]uint64{}},
 		linkMonitor:   linkMonitor{links: map[string]*linkState{}},
 		verification:  newVerification(contents),
 	}
 	e.ctx, e.stop = context.WithCancelCause(context.Background())
-	hardState := &raftpb.HardState{Term: &contents.Term, Vote: &contents.Vote, Commit: &contents.Commit}
+	hardState := &raftpb.HardState{Term: new(contents.Term), Vote: new(contents.Vote), Commit: new(contents.Commit)}
 	if err := errors.Join(e.adoptSnapshot(contents.Snapshot), e.log.Append(contents.Entries), e.log.SetHardState(hardState)); err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	proposalDuration, logWriteDuration, snapshotDuration prometheus.Histogram
 	leaderChangeCount, joinCount, lostCommitReportCount  prometheus.Counter
+	snapshotByteCount                                    *prometheus.CounterVec
 }
 
 func newMetrics(n *Node) *metrics {
@@ -49,9 +50,12 @@ func newMetrics(n *Node) *metrics {
 	addGauge("unreachable_learners", "Replicas that do not vote yet, and from which this replica receives no messages.",
 		func(Status) uint64 { return n.countUnreachableLearners() })
 	return &metrics{
-		proposalDuration:  newHistogram("proposal_duration_seconds", "Time from a proposal to its local result."),
-		logWriteDuration:  newHistogram("log_write_duration_seconds", "Time to write and sync one group commit."),
-		snapshotDuration:  newHistogram("snapshot_duration_seconds", "Time to save a snapshot in the background."),
+		proposalDuration: newHistogram("proposal_duration_seconds", "Time from a proposal to its local result."),
+		logWriteDuration: newHistogram("log_write_duration_seconds", "Time to write and sync one group commit."),
+		snapshotDuration: newHistogram("snapshot_duration_seconds", "Time to save a snapshot in the background."),
+		snapshotByteCount: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "snapshot_bytes_total", Help: "Bytes of the snapshots that this replica has written, by kind: full or increment.",
+		}, []string{"kind"}),
 		leaderChangeCount: newCounter("leader_changes_total", "Times that this replica learned of a leader."),
 		joinCount:         newCounter("joins_total", "Times that this replica obtained a new Raft id."),
 		lostCommitReportCount: newCounter("diverged_witnesses_total",

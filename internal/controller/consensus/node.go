@@ -66,6 +66,7 @@ type fatalError struct{ error }
 func New(config Config) (*Node, error) {
 	config.CommitProofTimeout = cmp.Or(config.CommitProofTimeout, 2*time.Second)
 	config.SnapshotEntryCount = cmp.Or(config.SnapshotEntryCount, 50_000)
+	config.incrementTransactionCount = cmp.Or(config.incrementTransactionCount, defaultIncrementTransactionCount)
 	if config.DiskHook == nil {
 		config.DiskHook = func(DiskOperation) error { return nil }
 	}

@@ -182,7 +182,7 @@ func testRemovedReplicaTellsTheRemainingVoterOfItsRemoval(t *testing.T) {
 	// This is the disk of a voter that crashed before it had stored the commit of the removal.
 	directory, err := durable.LockDirectory(c.getDirectory(0))
 	require.NoError(t, err)
-	store, contents, err := raftstore.Open(directory, func(*raftstore.Snapshot) {})
+	store, contents, err := raftstore.Open(directory, func(*raftstore.Snapshot, []raftstore.Increment) {})
 	require.NoError(t, err)
 	contents.Commit = removalIndex - 1
 	require.NoError(t, errors.Join(store.Append(contents.State, nil), contents.Snapshot.Close(), store.Close(), directory.Close()))

@@ -76,6 +76,7 @@ func (n *Node) replayContents(contents raftstore.Contents, cause error) error {
 	if err != nil {
 		return errors.Join(err, contents.Snapshot.Close())
 	}
+	e.initialLoad = n.newSnapshotLoad(contents.Snapshot, contents.Increments)
 	e.recordCommit()
 	e.stop(cause) // The applier of a stopped engine applies the remaining commits, stores nothing, and returns.
 	e.runApplier()

@@ -69,11 +69,17 @@ func TestCommitsSurviveRestartOfAllReplicas(t *testing.T) {
 }
 
 func TestOutcomesHoldUnderFaults(t *testing.T) {
-	testutil.Simulate(t, testOutcomesHoldUnderFaults)
+	testutil.Simulate(t, func(t *testing.T) { checkOutcomesUnderFaults(t, Config{SnapshotEntryCount: 100}) })
 }
 
-func testOutcomesHoldUnderFaults(t *testing.T) {
-	c := startCluster(t, 3, Config{SnapshotEntryCount: 100})
+func TestOutcomesHoldUnderFaultsWithIncrements(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		checkOutcomesUnderFaults(t, Config{SnapshotEntryCount: 100, incrementTransactionCount: 3})
+	})
+}
+
+func checkOutcomesUnderFaults(t *testing.T, template Config) {
+	c := startCluster(t, 3, template)
 	stopLoad := c.startLoad()
 	defer stopLoad()
 	random := rand.New(rand.NewPCG(1, 2))

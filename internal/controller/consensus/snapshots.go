@@ -20,7 +20,7 @@ const (
 	snapshotPauseFactor          = 15
 )
 
-// A replaySize is the amount of log since the last snapshot.
+// A replaySize is the amount of log since the last snapshot or increment.
 type replaySize struct {
 	entryCount, transactionCount, byteCount int
 	needsSnapshot                           bool
@@ -28,12 +28,13 @@ type replaySize struct {
 
 // captureSnapshot returns the encoder of the applied state. The caller holds node.applyMutex.
 func (e *engine) captureSnapshot() func(io.Writer) error {
-	a := &e.applier
-	header := raftstore.Header{
-		ClusterID: e.clusterID, Epoch: e.epoch, Term: a.position.Term, Index: a.position.Index, Membership: a.members,
-	}
-	writeState := e.node.config.StateMachine.Snapshot()
+	header, writeState := e.newSnapshotHeader(), e.node.config.StateMachine.Snapshot()
 	return func(destination io.Writer) error { return raftstore.EncodeSnapshot(destination, header, writeState) }
+}
+
+func (e *engine) newSnapshotHeader() raftstore.Header {
+	a := &e.applier
+	return raftstore.Header{ClusterID: e.clusterID, Epoch: e.epoch, Term: a.position.Term, Index: a.position.Index, Membership: a.members}
 }
 
 // isReplaying reports whether the state machine's position differs from the applier's. The caller
@@ -42,17 +43,36 @@ func (e *engine) isReplaying() bool {
 	return e.node.stateClusterID != e.clusterID || e.node.stateIndex != e.applier.position.Index
 }
 
+func (e *engine) isSnapshotDue() bool {
+	a := &e.applier
+	if a.needsSnapshot || a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount {
+		return true
+	}
+	if a.isChainIntact {
+		return a.transactionCount >= e.node.config.incrementTransactionCount && a.chainSize >= a.maxChainSize.Load()
+	}
+	return a.transactionCount >= busySnapshotTransactionCount ||
+		a.transactionCount >= snapshotTransactionCount && !time.Now().Before(e.snapshotPauseEnd)
+}
+
+// saveSnapshotIfDue starts a snapshot, an increment or neither. The caller holds node.applyMutex.
 func (e *engine) saveSnapshotIfDue() {
 	a := &e.applier
-	isDue := a.needsSnapshot || a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount ||
-		a.transactionCount >= busySnapshotTransactionCount ||
-		(a.transactionCount >= snapshotTransactionCount && !time.Now().Before(e.snapshotPauseEnd))
+	if a.isSavingIncrement || e.isReplaying() || e.ctx.Err() != nil {
+		return
+	}
+	isDue := e.isSnapshotDue()
 	isRetry := e.node.snapshotErr.Load() != nil && !time.Now().Before(e.snapshotPauseEnd)
-	if !isDue && !isRetry || a.isSavingSnapshot || e.isReplaying() || e.ctx.Err() != nil {
+	if !isDue && !isRetry || a.isSavingSnapshot {
+		if a.isChainIntact && a.transactionCount >= e.node.config.incrementTransactionCount {
+			e.saveIncrement()
+		}
 		return
 	}
 	if isDue {
+		e.saveIncrement() // Until the snapshot is stored, the chain of the previous one continues.
 		a.replaySize = replaySize{}
+		a.startChain(a.position.Index, a.position.Index, 0)
 	}
 	a.isSavingSnapshot = true
 	encode := e.captureSnapshot()
@@ -70,6 +90,8 @@ func (e *engine) saveSnapshotIfDue() {
 		}
 		e.node.applyMutex.Lock()
 		a.isSavingSnapshot = false
+		// The increments do not continue a retry, which has another index.
+		a.isChainIntact = a.isChainIntact && isDue && err == nil
 		e.snapshotPauseEnd = time.Now().Add(pause)
 		e.saveSnapshotIfDue()
 		e.node.applyMutex.Unlock()
@@ -99,11 +121,13 @@ func (e *engine) saveSnapshot(encode func(io.Writer) error) error {
 	e.node.snapshotErr.Store(nil)
 	defer snapshot.Close()
 	e.logger.Info("snapshot written", "index", snapshot.Index, "bytes", snapshot.State.Size(), "duration", time.Since(startTime))
+	e.node.metrics.snapshotByteCount.WithLabelValues("full").Add(float64(snapshot.State.Size()))
 	e.update(func() {
 		e.log.compactBefore(min(snapshot.Index, e.getCatchUpIndex()), e.node.config.SnapshotEntryCount/2, snapshotByteCount/2, e.getDecodedSize)
 		e.log.compactBefore(snapshot.Index, maxCatchUpEntryCount, maxCatchUpByteCount, getStoredSize)
 		e.previousSnapshotIndex = snapshot.Index
 	})
+	e.applier.limitChain(snapshot.State.Size())
 	return e.store.InstallSnapshot(snapshot)
 }
 

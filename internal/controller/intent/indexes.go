@@ -171,17 +171,26 @@ func (s *State) indexLocations(previous, next *Port) {
 			}
 		}
 	}
-	if next == nil {
-		return
+	if next != nil {
+		s.addLocations(next, func(uint64) bool { return true })
 	}
-	for _, hostID := range next.ListHostIDs() {
-		s.hostsByID[hostID].ports.Set(next.ID, next.NetworkID)
+}
+
+// addLocations adds port to the indexes of the selected hosts.
+func (s *State) addLocations(port *Port, isSelected func(hostID uint64) bool) {
+	for _, hostID := range port.ListHostIDs() {
+		if isSelected(hostID) {
+			s.hostsByID[hostID].ports.Set(port.ID, port.NetworkID)
+		}
 	}
-	for _, hostID := range next.ListFormerHostIDs() {
+	for _, hostID := range port.ListFormerHostIDs() {
+		if !isSelected(hostID) {
+			continue
+		}
 		if s.formerPorts[hostID] == nil {
 			s.formerPorts[hostID] = new(portSet)
 		}
-		s.formerPorts[hostID].Set(next.ID, next.NetworkID)
+		s.formerPorts[hostID].Set(port.ID, port.NetworkID)
 	}
 }
 

@@ -92,6 +92,7 @@ type kindDescriptor interface {
 
 	undoWrite(s *State, previous, next any)
 	installWrite(t *transaction, previous, next any)
+	logCommittedWrite(s *State, previous, next any)
 	replaceVersion(value any, previous, next uint64)
 	appendValue(buffer []byte, value any, messages *record.MessageBuffers) []byte
 	decodeValue(encoded []byte) (any, error)

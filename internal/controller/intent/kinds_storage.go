@@ -203,7 +203,7 @@ func (k *recordKind[R]) loadRecord(s *State, loaded *R) error {
 }
 
 func (k *recordKind[R]) newSection() snapshotSection {
-	return snapshotSection{
+	section := snapshotSection{
 		number: k.codec.Section,
 		capture: func(s *State) iter.Seq[record.Message] {
 			records := k.captureAll(s)
@@ -212,13 +212,39 @@ func (k *recordKind[R]) newSection() snapshotSection {
 				records(func(stored *R) bool { return yield(k.codec.Encode(stored, buffers)) })
 			}
 		},
-		load: func(s *State, encoded []byte) error {
-			loaded, err := k.codec.Decode(encoded)
-			if err != nil {
-				return err
+		captureChanges: func(s *State) sectionChanges {
+			if s.changes.records[k.codec.Section] == nil {
+				collection.SetMapValue(&s.changes.records, k.codec.Section, new(collection.ChangeLog[any]))
 			}
-			return k.loadRecord(s, loaded)
+			removed, added := s.changes.records[k.codec.Section].Take()
+			buffers := new(record.MessageBuffers)
+			return newSectionChanges(removed, added, func(stored any) record.Message { return k.codec.Encode(stored.(*R), buffers) })
 		},
+		newLoader: func(s *State) func([]byte) error {
+			decode := k.codec.NewDecoder(nil)
+			return func(encoded []byte) error {
+				loaded, err := decode(encoded)
+				if err != nil {
+					return err
+				}
+				return k.loadRecord(s, loaded)
+			}
+		},
+	}
+	if k.codec.Section == record.PortCodec.Section || k.codec.Section == record.RuleCodec.Section {
+		section.phase = phaseSharded
+	}
+	return section
+}
+
+// logCommittedWrite tells the next increment that next has replaced previous.
+func (k *recordKind[R]) logCommittedWrite(s *State, previous, next any) {
+	log := s.changes.records[k.codec.Section]
+	if previous.(*R) != nil {
+		log.RecordRemoval(previous)
+	}
+	if next.(*R) != nil {
+		log.RecordAddition(next)
 	}
 }
 
@@ -233,7 +259,7 @@ func (k *recordKind[R]) decodeValue(encoded []byte) (any, error) {
 	if len(encoded) == 0 {
 		return nil, nil
 	}
-	return k.codec.Decode(encoded)
+	return k.codec.NewDecoder(nil)(encoded)
 }
 
 // A NetworkTable reads the records of type R that networks contain.

@@ -19,6 +19,9 @@ type networkVersion struct {
 	networkID, version uint64
 }
 
+// A departure is an element of lastChanges.departures.
+type departure struct{ hostID, version uint64 }
+
 // lastChanges holds what pruning erases from the span intervals, for the versions that await earlier ones.
 // Feature level 1 does not store it, so there it serves only reads, and restarts from estimateLastChanges.
 type lastChanges struct {
@@ -41,7 +44,10 @@ func newLastChanges() lastChanges {
 }
 
 func (s *State) setNetworkVersion(last networkVersion) {
-	s.lastChanges.networks.Set(last)
+	if previous, existed := s.lastChanges.networks.Set(last); existed {
+		s.changes.networkVersions.RecordRemoval(previous)
+	}
+	s.changes.networkVersions.RecordAddition(last)
 	if s.networksByID[last.networkID] == nil {
 		if _, isCounted := s.lastChanges.deletedNetworks[last.networkID]; !isCounted {
 			s.lastChanges.deletedCounts[last.tenantID]++
@@ -59,6 +65,7 @@ func (s *State) pruneDeletedNetwork(networkID uint64) {
 	}
 	delete(s.lastChanges.deletedNetworks, networkID)
 	s.lastChanges.networks.Delete(last)
+	s.changes.networkVersions.RecordRemoval(last)
 	s.lastChanges.deletedCounts[last.tenantID]--
 	if s.lastChanges.deletedCounts[last.tenantID] == 0 {
 		delete(s.lastChanges.deletedCounts, last.tenantID)
@@ -126,12 +133,17 @@ func (t *transaction) awaitHostIsolation(host *Host) {
 func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) []history.TenantScope {
 	for _, hostID := range t.departedHostIDs {
 		if t.hostsByID[hostID] != nil {
-			t.lastChanges.departures.Set(hostID, t.version)
+			if previous, existed := t.lastChanges.departures.Set(hostID, t.version); existed {
+				t.changes.departures.RecordRemoval(departure{hostID, previous})
+			}
+			t.changes.departures.RecordAddition(departure{hostID, t.version})
 		}
 	}
 	for _, hostID := range t.writtenHostIDs {
 		if t.hostsByID[hostID] == nil {
-			t.lastChanges.departures.Delete(hostID)
+			if previous, existed := t.lastChanges.departures.Delete(hostID); existed {
+				t.changes.departures.RecordRemoval(departure{hostID, previous})
+			}
 		}
 	}
 	scopes := t.buffers.scopes[:0]

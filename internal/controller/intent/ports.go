@@ -126,7 +126,7 @@ func (t *transaction) createPort(operation *apitypes.Operation) *Error {
 	}
 	port := &Port{
 		ID: t.allocateID(), Version: t.version, NetworkID: network.ID, HostID: hostID,
-		Name: input.Name, Groups: groups, Disabled: input.Disabled,
+		Name: input.Name, Groups: t.interner.InternList(groups), Disabled: input.Disabled,
 	}
 	if err := t.assignLimits("port.limits", port, input.Limits); err != nil {
 		return err
@@ -193,6 +193,7 @@ func findPreviousHostID(previous, next *Port) uint64 {
 
 func (t *transaction) regroupPort(operation *apitypes.Operation, port *Port) (err *Error) {
 	port.Groups, err = syntax.ParseGroups("groups", operation.Groups)
+	port.InternGroups(t.interner)
 	return err
 }
 

@@ -75,6 +75,7 @@ func (t *transaction) putRule(operation *apitypes.Operation) *Error {
 		return err
 	}
 	rule.NetworkID, rule.Version = network.ID, t.version
+	rule.InternGroups(t.interner)
 	t.deleteOrphanedRule(rule.Name)
 	previous := collection.GetValue(&t.tenant.rules, rule.Name)
 	switch {

@@ -1,15 +1,9 @@
 package intent
 
 import (
-	"bufio"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"iter"
-	"math"
-	"slices"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
@@ -23,8 +17,6 @@ const (
 	snapshotFormat1 = 1
 	snapshotFormat2 = 2
 )
-
-var endSectionNumber = getSectionNumber("end")
 
 // A Snapshot is an immutable copy of a State that shares its memory.
 type Snapshot struct {
@@ -77,32 +69,17 @@ func encodeSections(writer io.Writer, captured []iter.Seq[record.Message]) error
 	return err
 }
 
-func appendElement(buffer []byte, number protowire.Number, message record.Message) []byte {
-	buffer = protowire.AppendTag(buffer, number, protowire.BytesType)
-	size := message.SizeVT()
-	return record.AppendSizedMessage(protowire.AppendVarint(buffer, uint64(size)), message, size)
-}
-
-type byteReader interface {
-	io.Reader
-	io.ByteReader
-}
-
-// DecodeSnapshot reads a snapshot of any format and rebuilds the indexes. It may read past the end of
-// the snapshot unless reader is an io.ByteReader.
-func DecodeSnapshot(reader io.Reader) (*State, error) {
-	buffered, isBuffered := reader.(byteReader)
-	if !isBuffered {
-		buffered = bufio.NewReaderSize(reader, 64<<10)
-	}
-	state, err := decodeAnyFormat(buffered)
+// DecodeSnapshot reads a snapshot of any format, applies the encoded increments that continue it, and rebuilds the indexes. It may
+// read past the end of the snapshot.
+func DecodeSnapshot(reader io.Reader, increments ...[]byte) (*State, error) {
+	state, err := decodeAnyFormat(reader, increments)
 	if err != nil {
 		return nil, fmt.Errorf("decode intent snapshot: %w", err)
 	}
 	return state, nil
 }
 
-func decodeAnyFormat(reader byteReader) (*State, error) {
+func decodeAnyFormat(reader io.Reader, increments [][]byte) (*State, error) {
 	prefix := make([]byte, len(snapshotMagic)+1)
 	if _, err := io.ReadFull(reader, prefix); err != nil {
 		return nil, err
@@ -110,37 +87,14 @@ func decodeAnyFormat(reader byteReader) (*State, error) {
 	if magic := string(prefix[:len(snapshotMagic)]); magic != snapshotMagic {
 		return nil, fmt.Errorf("magic %q, expected %q", magic, snapshotMagic)
 	}
-	switch formatVersion := prefix[len(snapshotMagic)]; formatVersion {
-	case snapshotFormat1:
-		return decodeFormat1(reader)
-	case snapshotFormat2:
-		return decodeSections(reader)
-	default:
+	switch formatVersion := prefix[len(snapshotMagic)]; {
+	case formatVersion == snapshotFormat2:
+		return decodeSections(reader, increments)
+	case formatVersion != snapshotFormat1:
 		return nil, fmt.Errorf("format version %d, expected %d to %d", formatVersion, snapshotFormat1, snapshotFormat2)
+	case len(increments) > 0:
+		return nil, fmt.Errorf("format version %d has no increments", formatVersion)
+	default:
+		return decodeFormat1(reader)
 	}
-}
-
-// readElement replaces the contents of element with the message that appendElement wrote.
-func readElement(reader byteReader, element *[]byte) (protowire.Number, error) {
-	tag, err := binary.ReadUvarint(reader)
-	if err != nil {
-		return 0, err
-	}
-	size, err := binary.ReadUvarint(reader)
-	if err != nil {
-		return 0, err
-	}
-	number, wireType := protowire.DecodeTag(tag)
-	if wireType != protowire.BytesType || size > math.MaxInt32 {
-		return 0, fmt.Errorf("section %d has wire type %d and size %d, expected a message below 2 GiB", number, wireType, size)
-	}
-	// The buffer grows with the bytes that arrive, so a false size allocates little.
-	const maxReadSize = 1 << 20
-	for *element = (*element)[:0]; len(*element) < int(size) && err == nil; {
-		start := len(*element)
-		end := min(int(size), start+maxReadSize)
-		*element = slices.Grow(*element, end-start)[:end]
-		_, err = io.ReadFull(reader, (*element)[start:])
-	}
-	return number, err
 }

@@ -1,141 +1,160 @@
 package intent
 
 import (
-	"encoding/binary"
 	"fmt"
+	"io"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"norvale.example/fabric/internal/controller/intent/record"
-	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
-// shardCount goroutines load the ports and rules of a snapshot, each those of its own tenants.
-const shardCount = 8
+// A loadPhase tells when a section is loaded. See journal/restart.md.
+type loadPhase int
 
-var (
-	keyedResultsSectionNumber = getSectionNumber("keyed_results")
-	// networkFieldNumbers holds the field network_id of the sections that are loaded in shards.
-	networkFieldNumbers = map[protowire.Number]protowire.Number{
-		portKind.codec.Section: record.GetFieldNumber(new(storedpb.Port), "network_id"),
-		ruleKind.codec.Section: record.GetFieldNumber(new(storedpb.Rule), "network_id"),
-	}
+const (
+	// phaseSerial sections are loaded one after another, in the order of snapshotSections.
+	phaseSerial loadPhase = iota
+	// phaseFirst precedes all others.
+	phaseFirst
+	// A phaseConcurrent section uses only the metadata and its own fields of the State. Each has a goroutine.
+	phaseConcurrent
+	// phaseSharded holds the ports and rules, which follow phaseSerial (snapshot_shards.go).
+	phaseSharded
+	// phaseLast may read all records and spans.
+	phaseLast
 )
 
-// An elementList holds elements of a snapshot that no other element refers to.
-type elementList struct {
-	buffers [][]byte
-	count   int
-}
-
-func (l *elementList) addElement(number protowire.Number, element []byte) {
-	const bufferSize = 64 << 10
-	if len(l.buffers) == 0 {
-		l.buffers = [][]byte{nil}
-	} else if len(l.buffers[len(l.buffers)-1])+len(element) > bufferSize-2*binary.MaxVarintLen32 {
-		l.buffers = append(l.buffers, make([]byte, 0, bufferSize))
-	}
-	last := &l.buffers[len(l.buffers)-1]
-	*last = protowire.AppendBytes(protowire.AppendTag(*last, number, protowire.BytesType), element)
-	l.count++
-}
-
-func (l *elementList) loadElements(s *State) error {
-	for _, buffer := range l.buffers {
-		for len(buffer) > 0 {
-			number, _, tagSize := protowire.ConsumeTag(buffer)
-			element, size := protowire.ConsumeBytes(buffer[tagSize:])
-			if err := s.loadElement(number, element); err != nil {
-				return err
-			}
-			buffer = buffer[tagSize+size:]
-		}
-	}
-	return nil
-}
-
-func (s *State) loadElement(number protowire.Number, element []byte) error {
-	index := slices.IndexFunc(snapshotSections, func(section snapshotSection) bool { return section.number == number })
-	if index < 0 {
-		return fmt.Errorf("section %d needs a later release of this program", number)
-	}
-	if err := snapshotSections[index].load(s, element); err != nil {
-		return fmt.Errorf("section %d: %w", number, err)
-	}
-	return nil
-}
-
-// A snapshotLoader defers the numerous elements, and loads them in parallel at the end.
+// A snapshotLoader builds a State from a snapshot of format 2 and its increments.
 type snapshotLoader struct {
 	*State
-	keys   elementList
-	shards [shardCount]elementList
+	sections map[protowire.Number]*storedSection
 }
 
-func decodeSections(reader byteReader) (*State, error) {
-	loader := snapshotLoader{State: NewStateAtLevel(Level2)}
-	var element []byte
-	for {
-		number, err := readElement(reader, &element)
-		switch {
-		case err != nil:
-		case number == endSectionNumber:
-			return loader.State, loader.loadDeferredElements()
-		case number == keyedResultsSectionNumber:
-			loader.keys.addElement(number, element)
-		case networkFieldNumbers[number] != 0:
-			networkID := record.FindNumber(element, networkFieldNumbers[number])
-			if network := loader.networksByID[networkID]; network != nil {
-				loader.shards[scrambleID(network.TenantID)%shardCount].addElement(number, element)
-			} else {
-				err = fmt.Errorf("section %d: network %d does not exist", number, networkID)
-			}
-		default:
-			err = loader.loadElement(number, element)
-		}
-		if err != nil {
-			return nil, err
-		}
+func decodeSections(reader io.Reader, increments [][]byte) (*State, error) {
+	l := snapshotLoader{NewStateAtLevel(Level2), map[protowire.Number]*storedSection{}}
+	for _, section := range snapshotSections {
+		l.sections[section.number] = &storedSection{number: section.number}
 	}
-}
-
-// scrambleID is Fibonacci hashing. The ids of tenants of equal size have a constant stride.
-func scrambleID(id uint64) uint64 { return id * 0x9e3779b97f4a7c15 >> 32 }
-
-func (l *snapshotLoader) loadDeferredElements() error {
-	var group errgroup.Group
-	group.Go(func() error {
-		l.keyedResults.ReserveKeys(l.keys.count)
-		return l.keys.loadElements(l.State)
+	added, removed := make([][]elementBlock, 1+len(increments)), make([][]elementBlock, 1+len(increments))
+	err := collection.RunParallel(len(added), func(layer int) (err error) {
+		if layer == 0 {
+			added[layer], err = readBlocks(reader)
+		} else {
+			removed[layer], added[layer], err = splitIncrement(increments[layer-1], layer)
+		}
+		return err
 	})
-	group.Go(l.loadShards)
-	return group.Wait()
+	if err == nil {
+		err = l.assignBlocks(added, func(section *storedSection) *[]elementBlock { return &section.blocks })
+	}
+	if err == nil {
+		err = l.assignBlocks(removed, func(section *storedSection) *[]elementBlock { return &section.removedBlocks })
+	}
+	if err == nil {
+		err = l.loadSections()
+	}
+	return l.State, err
 }
 
-func (l *snapshotLoader) loadShards() error {
-	var group errgroup.Group
-	var shards [shardCount]*State
-	for index := range shards {
-		shards[index] = &State{shared: l.shared, tenantsByID: l.tenantsByID, networksByID: l.networksByID}
-		group.Go(func() error { return l.shards[index].loadElements(shards[index]) })
+func (l snapshotLoader) assignBlocks(layers [][]elementBlock, getList func(*storedSection) *[]elementBlock) error {
+	for _, block := range slices.Concat(layers...) {
+		section := l.sections[block.number]
+		if section == nil {
+			return fmt.Errorf("section %d needs a later release of this program", block.number)
+		}
+		*getList(section) = append(*getList(section), block)
 	}
-	if err := group.Wait(); err != nil {
+	return nil
+}
+
+func (l snapshotLoader) loadSections() error {
+	if err := l.loadPhase(phaseFirst); err != nil {
 		return err
 	}
-	for _, shard := range shards {
-		l.addCounts(shard, +1)
-		l.spanLog.bindings = append(l.spanLog.bindings, shard.spanLog.bindings...)
+	var concurrent, spans errgroup.Group
+	for _, section := range snapshotSections {
+		if section.number == spanSectionNumber {
+			spans.Go(func() error { return l.loadSection(section) })
+		} else if section.phase == phaseConcurrent {
+			concurrent.Go(func() error { return l.loadSection(section) })
+		}
 	}
-	var counter sync.WaitGroup
-	counter.Go(l.countSpanReferences)
-	for port := range l.Ports() {
-		l.indexLocations(nil, port)
+	concurrent.Go(spans.Wait)
+	concurrent.Go(func() error { return l.loadRecords(spans.Wait) })
+	return concurrent.Wait()
+}
+
+func (l snapshotLoader) loadPhase(phase loadPhase) error {
+	for _, section := range snapshotSections {
+		if section.phase == phase {
+			if err := l.loadSection(section); err != nil {
+				return err
+			}
+		}
 	}
-	counter.Wait()
 	return nil
+}
+
+func (l snapshotLoader) loadSection(section snapshotSection) error {
+	stored := l.sections[section.number]
+	stored.indexRemovals()
+	if section.beginLoad != nil {
+		section.beginLoad(l.State, countElements(stored.blocks)-countElements(stored.removedBlocks))
+	}
+	load := section.newLoader(l.State)
+	for _, block := range stored.blocks {
+		for message := range stored.iterateLiveMessages(block) {
+			if err := load(message); err != nil {
+				return fmt.Errorf("section %d: %w", section.number, err)
+			}
+		}
+	}
+	if section.finishLoad != nil {
+		section.finishLoad(l.State)
+	}
+	return stored.checkRemovals()
+}
+
+// loadRecords keeps all processors busy during each serial step: they decode the ports and rules while their networks are loaded,
+// and index the rules while the ports are counted.
+func (l snapshotLoader) loadRecords(waitForSpans func() error) error {
+	var ports [][]*Port
+	var rules [][]*Rule
+	var decoding errgroup.Group
+	decoding.Go(func() error { return l.loadPhase(phaseSerial) })
+	decoding.Go(func() (err error) {
+		ports, err = decodeRecords(portKind, l.sections[portKind.codec.Section])
+		return err
+	})
+	decoding.Go(func() (err error) {
+		rules, err = decodeRecords(ruleKind, l.sections[ruleKind.codec.Section])
+		return err
+	})
+	if err := decoding.Wait(); err != nil {
+		return err
+	}
+	portShards, ruleShards := l.newShards(), l.newShards()
+	if err := loadShards(portKind, ports, portShards); err != nil {
+		return err
+	}
+	var indexing errgroup.Group
+	indexing.Go(func() error {
+		if err := waitForSpans(); err != nil {
+			return err
+		}
+		l.countShardBindings(portShards)
+		return l.loadPhase(phaseLast)
+	})
+	indexing.Go(func() error { return l.indexAllLocations(ports) })
+	indexing.Go(func() error { return loadShards(ruleKind, rules, ruleShards) })
+	err := indexing.Wait()
+	for _, shard := range slices.Concat(portShards, ruleShards) {
+		l.addCounts(shard, +1)
+	}
+	return err
 }
 
 // countSpanReferences completes the members of loaded spans from the loaded ports and peerings.

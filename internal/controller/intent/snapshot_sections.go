@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -12,29 +13,37 @@ import (
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/hashchain"
 	"norvale.example/fabric/internal/controller/intent/history"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
 	"norvale.example/fabric/internal/controller/intent/machinepb"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
-// snapshotSections lists the sections in the order in which they are written and loaded.
+// snapshotSections lists the sections in the order in which they are written.
 var snapshotSections = slices.Concat(
-	[]snapshotSection{defineSection("metadata", captureMetadata, loadMetadata)},
+	[]snapshotSection{defineSection("metadata", captureMetadata, loadMetadata, snapshotSection{phase: phaseFirst})},
 	collection.MapSlice(recordKinds, kindDescriptor.newSection),
 	[]snapshotSection{
-		defineSection("span_intervals", captureSpanIntervals, loadSpanInterval),
-		defineSection("network_versions", captureNetworkVersions, loadNetworkVersion),
-		defineSection("departures", captureDepartures, loadDeparture),
-		defineSection("keyed_results", captureKeyedResults, loadKeyedResult),
+		defineSection("span_intervals", captureSpanIntervals, loadSpanInterval,
+			snapshotSection{phase: phaseConcurrent, captureChanges: captureSpanChanges}),
+		defineSection("network_versions", captureNetworkVersions, loadNetworkVersion,
+			snapshotSection{phase: phaseLast, captureChanges: captureNetworkVersionChanges}),
+		defineSection("departures", captureDepartures, loadDeparture,
+			snapshotSection{phase: phaseConcurrent, captureChanges: captureDepartureChanges}),
+		defineSection("keyed_results", captureKeyedResults, loadKeyedResult,
+			snapshotSection{phase: phaseConcurrent, captureChanges: captureKeyedResultChanges, beginLoad: reserveKeyedResults}),
 		defineHistorySection("operation_history", func(s *State) *history.History { return &s.history }),
 		defineHistorySection("value_history", func(s *State) *history.History { return &s.valueHistory }),
-		defineSection("machines", captureMachines, loadMachines),
-		defineSection("version_hashes", captureVersionHashes, loadVersionHashes),
-		defineSection("sessions", captureSessions, loadSession),
-		defineSection("reserved_ids", captureReservedIDs, loadReservedIDs),
+		defineSection("machines", captureMachines, loadMachines, snapshotSection{}),
+		defineSection("version_hashes", captureVersionHashes, loadVersionHashes, snapshotSection{captureChanges: captureNewVersionHashes}),
+		defineSection("sessions", captureSessions, loadSession,
+			snapshotSection{phase: phaseConcurrent, captureChanges: captureSessionChanges}),
+		defineSection("reserved_ids", captureReservedIDs, loadReservedIDs, snapshotSection{}),
 	},
 )
+
+var spanSectionNumber = getSectionNumber("span_intervals")
 
 // lastLevel3Section is the highest field of storedpb.Snapshot that feature level 3 has.
 const lastLevel3Section = 19
@@ -45,30 +54,45 @@ type snapshotSection struct {
 	// capture has exclusive access to the state and must be quick. Later writes must not change its sequence.
 	// A message of the sequence may be overwritten by the next.
 	capture func(*State) iter.Seq[record.Message]
-	// load adds one element of that sequence to a state.
-	load func(s *State, encoded []byte) error
+	// newLoader returns a function that adds one element of that sequence, or of an increment, to a state.
+	newLoader func(*State) func(encoded []byte) error
+
+	// The remaining fields are optional.
+
+	phase loadPhase
+	// captureChanges is like capture, for the changes since its previous call. Without it, each increment compares two results of
+	// capture, so its time is in proportion to the section, and the order of the elements must not matter.
+	captureChanges func(*State) sectionChanges
+	// beginLoad runs before the first element is loaded, and finishLoad after the last.
+	beginLoad  func(s *State, elementCount int)
+	finishLoad func(*State)
 }
 
 func getSectionNumber(name protoreflect.Name) protowire.Number {
 	return record.GetFieldNumber(new(storedpb.Snapshot), name)
 }
 
+// defineSection completes section, which has the optional fields. load must not retain its message.
 func defineSection[M any, P record.MessagePointer[M]](
-	name protoreflect.Name, capture func(*State) iter.Seq[P], load func(*State, P) error,
+	name protoreflect.Name, capture func(*State) iter.Seq[P], load func(*State, P) error, section snapshotSection,
 ) snapshotSection {
-	return snapshotSection{
-		number: getSectionNumber(name),
-		capture: func(s *State) iter.Seq[record.Message] {
-			return collection.MapSequence(capture(s), func(message P) record.Message { return message })
-		},
-		load: func(s *State, encoded []byte) error {
-			message, err := record.DecodeMessage[M, P](encoded)
+	section.number = getSectionNumber(name)
+	section.capture = func(s *State) iter.Seq[record.Message] { return eraseMessageType(capture(s)) }
+	section.newLoader = func(s *State) func([]byte) error {
+		decode := record.NewMessageDecoder[M, P]()
+		return func(encoded []byte) error {
+			message, err := decode(encoded)
 			if err != nil {
 				return err
 			}
 			return load(s, message)
-		},
+		}
 	}
+	return section
+}
+
+func eraseMessageType[M record.Message](messages iter.Seq[M]) iter.Seq[record.Message] {
+	return collection.MapSequence(messages, func(message M) record.Message { return message })
 }
 
 // encodeLater returns a sequence of one message, which is built when the snapshot is encoded.
@@ -105,18 +129,38 @@ func loadMetadata(s *State, m *storedpb.Metadata) error {
 		}),
 	}
 	s.keyedResults.NextSweptOwner = m.NextSweptKeyOwner
-	return loadVersionHashes(s, &storedpb.VersionHashes{})
+	s.hashChain = hashchain.New(m.Version)
+	return nil
 }
 
 func captureSpanIntervals(s *State) iter.Seq[*storedpb.SpanInterval] {
-	intervals := collection.ConcatenateSequences(s.spans.CaptureIntervals())
-	return collection.MapSequence(intervals, func(interval span.Interval) *storedpb.SpanInterval {
-		message := &storedpb.SpanInterval{NetworkId: interval.NetworkID, HostId: interval.HostID, JoinedAt: interval.JoinedAt}
+	return collection.MapSequence(collection.ConcatenateSequences(s.spans.CaptureIntervals()), newIntervalEncoder())
+}
+
+func captureSpanChanges(s *State) sectionChanges {
+	listChanges := sync.OnceValues(s.spans.TakeChanges())
+	encodeList := func(isAdded bool) iter.Seq[record.Message] {
+		return func(yield func(record.Message) bool) {
+			intervals, added := listChanges()
+			if isAdded {
+				intervals = added
+			}
+			eraseMessageType(collection.MapSequence(slices.Values(intervals), newIntervalEncoder()))(yield)
+		}
+	}
+	return sectionChanges{encodeList(false), encodeList(true)}
+}
+
+// newIntervalEncoder returns a function that overwrites its previous result.
+func newIntervalEncoder() func(span.Interval) *storedpb.SpanInterval {
+	message := new(storedpb.SpanInterval)
+	return func(interval span.Interval) *storedpb.SpanInterval {
+		*message = storedpb.SpanInterval{NetworkId: interval.NetworkID, HostId: interval.HostID, JoinedAt: interval.JoinedAt}
 		if interval.LeftAt != span.OpenEnd {
 			message.LeftAt = interval.LeftAt
 		}
 		return message
-	})
+	}
 }
 
 func loadSpanInterval(s *State, m *storedpb.SpanInterval) error {
@@ -126,9 +170,16 @@ func loadSpanInterval(s *State, m *storedpb.SpanInterval) error {
 }
 
 func captureNetworkVersions(s *State) iter.Seq[*storedpb.NetworkVersion] {
-	return collection.MapSequence(s.lastChanges.networks.Copy().Scan, func(last networkVersion) *storedpb.NetworkVersion {
-		return &storedpb.NetworkVersion{TenantId: last.tenantID, NetworkId: last.networkID, Version: last.version}
-	})
+	return collection.MapSequence(s.lastChanges.networks.Copy().Scan, encodeNetworkVersion)
+}
+
+func captureNetworkVersionChanges(s *State) sectionChanges {
+	removed, added := s.changes.networkVersions.Take()
+	return newSectionChanges(removed, added, encodeNetworkVersion)
+}
+
+func encodeNetworkVersion(last networkVersion) *storedpb.NetworkVersion {
+	return &storedpb.NetworkVersion{TenantId: last.tenantID, NetworkId: last.networkID, Version: last.version}
 }
 
 func loadNetworkVersion(s *State, m *storedpb.NetworkVersion) error {
@@ -139,8 +190,17 @@ func loadNetworkVersion(s *State, m *storedpb.NetworkVersion) error {
 func captureDepartures(s *State) iter.Seq[*storedpb.Departure] {
 	departures := s.lastChanges.departures.Copy()
 	return func(yield func(*storedpb.Departure) bool) {
-		departures.Scan(func(hostID, version uint64) bool { return yield(&storedpb.Departure{HostId: hostID, Version: version}) })
+		departures.Scan(func(hostID, version uint64) bool { return yield(encodeDeparture(departure{hostID, version})) })
 	}
+}
+
+func captureDepartureChanges(s *State) sectionChanges {
+	removed, added := s.changes.departures.Take()
+	return newSectionChanges(removed, added, encodeDeparture)
+}
+
+func encodeDeparture(last departure) *storedpb.Departure {
+	return &storedpb.Departure{HostId: last.hostID, Version: last.version}
 }
 
 func loadDeparture(s *State, m *storedpb.Departure) error {
@@ -163,12 +223,24 @@ func captureVersionHashes(s *State) iter.Seq[*storedpb.VersionHashes] {
 	})
 }
 
-func loadVersionHashes(s *State, m *storedpb.VersionHashes) (err error) {
-	s.hashChain, err = hashchain.Decode(s.Version(), m.Hashes)
-	return err
+func captureNewVersionHashes(s *State) sectionChanges {
+	previousVersion := s.changes.hashedVersion
+	s.changes.hashedVersion = s.Version()
+	return newSectionAdditions(encodeLater(s.hashChain, func(chain HashChain) *storedpb.VersionHashes {
+		return &storedpb.VersionHashes{Hashes: chain.EncodeAfter(previousVersion)}
+	}))
+}
+
+func loadVersionHashes(s *State, m *storedpb.VersionHashes) error {
+	return s.hashChain.LoadHashes(m.Hashes)
 }
 
 func captureSessions(s *State) iter.Seq[*storedpb.Session] { return s.sessions.CaptureSessions() }
+
+func captureSessionChanges(s *State) sectionChanges {
+	removed, added := s.sessions.TakeChanges()
+	return newSectionChanges(removed, added, (*idempotency.Session).Encode)
+}
 
 func loadSession(s *State, m *storedpb.Session) error { return s.sessions.LoadSession(m) }
 
@@ -176,10 +248,23 @@ func captureKeyedResults(s *State) iter.Seq[*storedpb.KeyedResult] {
 	return s.keyedResults.CaptureResults()
 }
 
+func captureKeyedResultChanges(s *State) sectionChanges {
+	removed, added := s.keyedResults.TakeChanges()
+	message := new(storedpb.KeyedResult)
+	return newSectionChanges(removed, added, func(result idempotency.OwnedResult) *storedpb.KeyedResult { return result.Encode(message) })
+}
+
+func reserveKeyedResults(s *State, keyCount int) { s.keyedResults.ReserveKeys(max(keyCount, 0)) }
+
 func loadKeyedResult(s *State, m *storedpb.KeyedResult) error { return s.keyedResults.LoadResult(m) }
 
 func defineHistorySection(name protoreflect.Name, getHistory func(*State) *history.History) snapshotSection {
 	return defineSection(name,
 		func(s *State) iter.Seq[*storedpb.HistoryElement] { return getHistory(s).CaptureElements() },
-		func(s *State, element *storedpb.HistoryElement) error { return getHistory(s).LoadElement(element) })
+		func(s *State, element *storedpb.HistoryElement) error { return getHistory(s).LoadElement(element) },
+		snapshotSection{
+			phase:          phaseConcurrent,
+			captureChanges: func(s *State) sectionChanges { return newSectionAdditions(getHistory(s).CaptureChanges()) },
+			finishLoad:     func(s *State) { getHistory(s).FinishLoad() },
+		})
 }

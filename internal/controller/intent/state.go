@@ -13,7 +13,7 @@
 //   - All kinds of record draw their ids from one counter, and a committed id is never reused (ids.go).
 //   - A transaction has the same result whether or not it was prepared on a fork (preparation.go, read_set.go).
 //
-// A State is not safe for concurrent use. Apply, DryRun, Snapshot and AdvanceForRestore need exclusive
+// A State is not safe for concurrent use. Apply, DryRun, Snapshot, CaptureIncrement and AdvanceForRestore need exclusive
 // access; all other methods may run concurrently with each other. Every error from a State is an *Error.
 package intent
 
@@ -87,8 +87,10 @@ type State struct {
 	tableSize         int // Of all records.
 	recordCounts      recordCounts
 	messageBuffers    *record.MessageBuffers
+	interner          *record.Interner
 	reusedTransaction *transaction
 	spanLog           spanLog // Empty outside a transaction.
+	changes           changeTracker
 }
 
 // NewState returns the empty state of a new cluster, which starts at the top feature level.

@@ -136,7 +136,7 @@ func (s *State) beginTransaction(command *Command) *transaction {
 	s.addWork(workPerCommandByte, len(command.encodedBody))
 	s.addWork(workPerOperation, len(command.Operations))
 	if s.reusedTransaction == nil {
-		s.reusedTransaction, s.messageBuffers = new(transaction), new(record.MessageBuffers)
+		s.reusedTransaction, s.messageBuffers, s.interner = new(transaction), new(record.MessageBuffers), new(record.Interner)
 	}
 	t := s.reusedTransaction
 	t.State, t.command, t.version, t.previousMetadata = s, command, s.Version()+1, s.metadata
@@ -293,6 +293,9 @@ func (t *transaction) publishVersion() *Change {
 		t.RandomizeIDs(uint64(t.hashChain.GetLastHash()))
 	}
 	t.metadata.Version = t.version
+	for _, write := range t.writes {
+		write.kind.logCommittedWrite(t.State, write.previous, write.next)
+	}
 	for _, hostID := range t.resumedHostIDs {
 		t.awaitRestoreOnHost(hostID)
 	}
@@ -348,6 +351,7 @@ func (s *State) updateTenants(tenantIDs []uint64, edit func(*Tenant)) {
 		if tenant := s.tenantsByID[tenantID]; tenant != nil {
 			next := *tenant.Tenant
 			edit(&next)
+			tenantKind.logCommittedWrite(s, tenant.Tenant, &next)
 			tenant.Tenant = &next
 		} else {
 			s.reservedIDs.Delete(tenantID)

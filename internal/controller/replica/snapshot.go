@@ -10,14 +10,25 @@ import (
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/enforcement/pending"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 var errSnapshotInstalled = errors.New("the replica installed a snapshot")
 
 func (m stateMachine) Snapshot() func(io.Writer) error { return m.CaptureSnapshot().Encode }
 
-func (m stateMachine) LoadSnapshot(position consensus.Position, snapshot io.Reader) (install func(), err error) {
-	state, err := intent.DecodeSnapshot(snapshot)
+func (m stateMachine) CaptureIncrement() func(io.Writer) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if increment := m.state.CaptureIncrement(); increment != nil {
+		return increment.Encode
+	}
+	return nil
+}
+
+func (m stateMachine) LoadSnapshot(position consensus.Position, snapshot io.Reader, increments ...[]byte) (install func(), err error) {
+	defer daemon.SuspendCollections()() // Most of what a load allocates stays live.
+	state, err := intent.DecodeSnapshot(snapshot, increments...)
 	if err != nil {
 		return nil, err
 	}
@@ -32,6 +43,7 @@ func (m stateMachine) LoadSnapshot(position consensus.Position, snapshot io.Read
 	compiled := compiler.New(state)
 	reading.Wait()
 	baseline.Spans = state.CaptureSpans()
+	state.CaptureIncrement() // The next increment starts here.
 	return func() { m.installState(position, state, compiled, baseline) }, nil
 }
 

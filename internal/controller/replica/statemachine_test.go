@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/tls"
 	"net/netip"
 	"slices"
 	"testing"
@@ -26,7 +27,7 @@ func newOfflineStateMachine(b *testing.B) stateMachine {
 	require.NoError(b, err)
 	r := &Replica{commitProofs: newCommitProofCodec(authority), state: intent.NewState(), versionChanged: make(chan struct{})}
 	r.compiler, r.tracker, r.machines = compiler.New(r.state), enforcement.NewTracker(nil, nil), newMachineMonitor(r)
-	r.reconciler = reconciler.New(reconciler.Config{Tracker: r.tracker})
+	r.reconciler = reconciler.New(reconciler.Config{Tracker: r.tracker, TLS: new(tls.Config)})
 	r.agreement = new(agreement.Monitor)
 	r.publisher = publisher{r}
 	return stateMachine{r}

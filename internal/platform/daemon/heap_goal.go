@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"sync"
 )
 
 const (
@@ -26,15 +27,60 @@ func (h *heapHistory) recordCollection(liveSize int64) (gcPercent int) {
 	return int(min(max(100*headroom/max(liveSize, 1), minGCPercent), defaultGCPercent))
 }
 
+// heapGoal is the state of StabilizeHeapGoal and SuspendCollections.
+var heapGoal struct {
+	sync.Mutex
+	isStabilized    bool
+	suspensionCount int
+	history         heapHistory
+}
+
+func readByteCount(name string) int64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
+}
+
 // StabilizeHeapGoal replaces GOGC for the life of the process. By default the heap grows to twice what one collection found live,
 // so the requests that were then in progress count twice, and only after they have ended.
 func StabilizeHeapGoal() {
-	var history heapHistory
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	heapGoal.Lock()
+	defer heapGoal.Unlock()
+	heapGoal.isStabilized = true
 	runAfterCollections(func() {
-		metrics.Read(samples)
-		debug.SetGCPercent(history.recordCollection(int64(samples[0].Value.Uint64())))
+		heapGoal.Lock()
+		defer heapGoal.Unlock()
+		if heapGoal.suspensionCount == 0 {
+			debug.SetGCPercent(heapGoal.history.recordCollection(readByteCount("/gc/heap/live:bytes")))
+		}
 	})
+}
+
+// SuspendCollections lets the heap grow without a collection until resume is called, unless it reaches GOMEMLIMIT. It does nothing
+// without StabilizeHeapGoal.
+func SuspendCollections() (resume func()) {
+	heapGoal.Lock()
+	defer heapGoal.Unlock()
+	if !heapGoal.isStabilized {
+		return func() {}
+	}
+	heapGoal.suspensionCount++
+	debug.SetGCPercent(-1)
+	return func() {
+		heapGoal.Lock()
+		defer heapGoal.Unlock()
+		if heapGoal.suspensionCount--; heapGoal.suspensionCount == 0 {
+			heapGoal.history = heapHistory{}
+			debug.SetGCPercent(getResumptionPercent(readByteCount("/gc/heap/live:bytes"), readByteCount("/memory/classes/heap/objects:bytes")))
+		}
+	}
+}
+
+// getResumptionPercent returns the GC percentage at which the next collection starts at about currentSize. With the usual one, the heap
+// would already exceed its goal, and every allocation would wait for that collection.
+func getResumptionPercent(liveSize, currentSize int64) int {
+	const minLiveSize = 1 << 20
+	return int(max(100*(currentSize*5/4-liveSize)/max(liveSize, minLiveSize), defaultGCPercent))
 }
 
 // runAfterCollections calls task after each garbage collection that starts while no call is in progress.

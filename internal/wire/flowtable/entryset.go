@@ -17,6 +17,15 @@ type EntrySet struct {
 // NewEntrySet returns the empty segment of a network.
 func NewEntrySet(networkID uint64) *EntrySet { return &EntrySet{networkID: networkID} }
 
+// BuildEntrySet returns the segment of a network that has entries. Unlike Apply, it encodes no update.
+func BuildEntrySet(networkID uint64, entries []Entry) *EntrySet {
+	set := NewEntrySet(networkID)
+	for _, entry := range entries {
+		set.put(entry)
+	}
+	return set
+}
+
 // NetworkID returns the id of the segment's network.
 func (s *EntrySet) NetworkID() uint64 { return s.networkID }
 

@@ -33,6 +33,8 @@ type Header struct {
 	Term          uint64                `json:"term"`
 	Index         uint64                `json:"index"`
 	Membership    membership.Membership `json:"membership"`
+	// PreviousIndex is set only in an increment.
+	PreviousIndex uint64 `json:"previous_index,omitzero"`
 }
 
 // EncodeSnapshot writes a snapshot with the state that writeState produces.

@@ -1,12 +1,13 @@
 // Package raftstore keeps a replica's Raft state in its data directory:
 //
-//	identity         lock and file identity (package durable)
-//	state/snapshot   the latest snapshot
-//	state/log/       the entries after it, the term and the vote
-//	state/end-mark   the number of the log's last record (package recordlog)
-//	state/cluster-*  empty; its name repeats the snapshot's cluster id and epoch
-//	state/suspect    present if the state must never be used again
-//	suspect-*/       former state directories, kept for the operator
+//	identity           lock and file identity (package durable)
+//	state/snapshot     the latest snapshot
+//	state/log/         the entries after it, the term and the vote
+//	state/increment-*  a cache of what those entries have changed
+//	state/end-mark     the number of the log's last record (package recordlog)
+//	state/cluster-*    empty; its name repeats the snapshot's cluster id and epoch
+//	state/suspect      present if the state must never be used again
+//	suspect-*/         former state directories, kept for the operator
 //
 // Invariants:
 //   - A Raft id exists only in state/log, so it is lost together with the promises made under it.
@@ -51,6 +52,8 @@ type Contents struct {
 	Snapshot *Snapshot
 	// Entries are consecutive and start after the snapshot.
 	Entries []*raftpb.Entry
+	// Increments are consecutive, start after the snapshot, and end at committed Entries.
+	Increments []Increment
 }
 
 // A Store is safe for concurrent use. After Append fails, it must be closed and opened again.
@@ -73,14 +76,14 @@ type Store struct {
 type indexBound struct{ sequence, highestIndex uint64 }
 
 // Open recovers the state in directory. It returns a *SuspectError after MarkSuspect. It passes an intact snapshot
-// to onSnapshot before it reads the log, and closes that snapshot if it then fails.
-func Open(directory *durable.Directory, onSnapshot func(*Snapshot)) (*Store, Contents, error) {
+// to onSnapshot before it reads the log, and closes that snapshot if it then fails. The log may confirm only the first of the increments.
+func Open(directory *durable.Directory, onSnapshot func(*Snapshot, []Increment)) (*Store, Contents, error) {
 	return openStore(directory, waivers{}, onSnapshot)
 }
 
 // ReadContents makes the checks of Open, but neither modifies nor syncs anything.
 func ReadContents(directory *durable.Directory) (Contents, error) {
-	store, contents, err := openStore(directory, waivers{acceptsReadOnly: true}, func(*Snapshot) {})
+	store, contents, err := openStore(directory, waivers{acceptsReadOnly: true}, func(*Snapshot, []Increment) {})
 	if err == nil {
 		_ = store.Close() // It has written nothing.
 	}
@@ -93,7 +96,7 @@ type waivers struct{ acceptsCopy, acceptsLogEnd, acceptsReadOnly bool }
 // AcceptCopy makes Open accept a directory that was moved or copied. The operator asserts that the
 // replica has not run since the copy was made. With acceptsLogEnd, the log may also lack its last records.
 func AcceptCopy(directory *durable.Directory, acceptsLogEnd bool) error {
-	store, contents, err := openStore(directory, waivers{acceptsCopy: true, acceptsLogEnd: acceptsLogEnd}, func(*Snapshot) {})
+	store, contents, err := openStore(directory, waivers{acceptsCopy: true, acceptsLogEnd: acceptsLogEnd}, func(*Snapshot, []Increment) {})
 	if err != nil {
 		return err
 	}
@@ -118,7 +121,7 @@ func (s *Store) readLog(directory *durable.Directory, waived waivers) (merged ba
 	return merged, err
 }
 
-func openStore(directory *durable.Directory, waived waivers, onSnapshot func(*Snapshot)) (*Store, Contents, error) {
+func openStore(directory *durable.Directory, waived waivers, onSnapshot func(*Snapshot, []Increment)) (*Store, Contents, error) {
 	prepare := prepareDirectory
 	if waived.acceptsReadOnly {
 		prepare = checkState
@@ -132,16 +135,20 @@ func openStore(directory *durable.Directory, waived waivers, onSnapshot func(*Sn
 		_, err := s.readLog(directory, waived)
 		return nil, Contents{}, cmp.Or(err, snapshotErr)
 	}
-	onSnapshot(snapshot)
+	increments := s.readIncrements(snapshot.Header)
+	onSnapshot(snapshot, increments)
 	merged, err := s.readLog(directory, waived)
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, snapshot.Close())
 	}
-	if err = merged.alignWithSnapshot(snapshot.Header); err == nil && !waived.acceptsReadOnly {
+	if err = merged.alignWithSnapshot(snapshot.Header); err == nil {
+		increments = merged.selectCommittedIncrements(snapshot.Header, increments)
+	}
+	if err == nil && !waived.acceptsReadOnly {
 		// The record stores the outcome of recovery and shows that the disk is writable. A killed
 		// process may also have left renames that are not yet durable.
 		s.resetIndex, s.snapshotIndex, s.snapshotSize = merged.resetIndex, snapshot.Index, snapshot.fileSize
-		err = writeClusterMarker(s.path, snapshot.Header)
+		err = errors.Join(s.deleteUnusedIncrements(snapshot.Header, increments), writeClusterMarker(s.path, snapshot.Header))
 		if err = errors.Join(err, durable.SyncDirectory(s.path), durable.SyncDirectory(filepath.Join(s.path, logName))); err == nil {
 			err = s.Append(merged.State, nil)
 		}
@@ -149,7 +156,7 @@ func openStore(directory *durable.Directory, waived waivers, onSnapshot func(*Sn
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, snapshot.Close(), s.Close())
 	}
-	return s, Contents{State: merged.State, Snapshot: snapshot, Entries: merged.entries}, nil
+	return s, Contents{State: merged.State, Snapshot: snapshot, Entries: merged.entries, Increments: increments}, nil
 }
 
 // Append atomically and durably stores state and entries. Each entry replaces the earlier ones with
@@ -203,7 +210,7 @@ func (s *Store) ResetToSnapshot(snapshot *Snapshot) error {
 }
 
 // InstallSnapshot makes a staged snapshot the stored one, unless a later one is stored, and deletes
-// the log segments that it covers. It does not close snapshot.
+// the log segments and the increments that it covers. It does not close snapshot.
 func (s *Store) InstallSnapshot(snapshot *Snapshot) error {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
@@ -224,7 +231,7 @@ func (s *Store) InstallSnapshot(snapshot *Snapshot) error {
 			return fmt.Errorf("delete log segment: %w", err)
 		}
 	}
-	return nil
+	return s.deleteIncrements(func(previousIndex uint64) bool { return previousIndex >= snapshot.Index })
 }
 
 func (s *Store) releaseSegments(snapshotIndex uint64) (paths []string, err error) {

@@ -23,7 +23,7 @@ func newFixture(t *testing.T) *fixture {
 	directory, err := durable.LockDirectory(t.TempDir())
 	require.NoError(t, err)
 	f := &fixture{t: t, directory: directory}
-	_, _, err = Open(directory, func(*Snapshot) {})
+	_, _, err = Open(directory, func(*Snapshot, []Increment) {})
 	require.ErrorIs(t, err, ErrEmpty)
 	require.NoError(t, Create(directory, 7, f.stageSnapshot(1, 1)))
 	f.reopenStore()
@@ -56,7 +56,7 @@ func (f *fixture) closeStore() {
 // reopenStore returns the recovered state and the terms of the entries after the snapshot.
 func (f *fixture) reopenStore() (state State, terms []uint64) {
 	f.closeStore()
-	store, contents, err := Open(f.directory, func(*Snapshot) {})
+	store, contents, err := Open(f.directory, func(*Snapshot, []Increment) {})
 	require.NoError(f.t, err)
 	defer contents.Snapshot.Close()
 	f.Store = store
@@ -122,7 +122,7 @@ func TestDamagedOrOutdatedSnapshotIsCorruption(t *testing.T) {
 	damaged[len(damaged)-checksumSize-1] ^= 1
 	for _, contents := range [][]byte{outdated, damaged, nil} {
 		require.NoError(t, os.WriteFile(path, contents, 0o600))
-		_, _, err = Open(f.directory, func(*Snapshot) {})
+		_, _, err = Open(f.directory, func(*Snapshot, []Increment) {})
 		require.ErrorIs(t, err, ErrCorrupt)
 	}
 }
@@ -132,7 +132,7 @@ func TestMissingEndMarkIsCorruptionUntilAccepted(t *testing.T) {
 	f.appendEntries(2, 2)
 	f.closeStore()
 	require.NoError(t, os.Remove(filepath.Join(getStatePath(f.directory), "end-mark")))
-	_, _, err := Open(f.directory, func(*Snapshot) {})
+	_, _, err := Open(f.directory, func(*Snapshot, []Increment) {})
 	require.ErrorIs(t, err, ErrCorrupt)
 	require.ErrorIs(t, AcceptCopy(f.directory, false), ErrCorrupt)
 	require.NoError(t, AcceptCopy(f.directory, true))

@@ -64,9 +64,13 @@ func (c Chain) IsExpired(version uint64) bool { return version+retainedCount <= 
 func (c Chain) GetLastHash() Hash { return c.GetHash(c.version) }
 
 // Encode returns the chain's snapshot section: the hashes, oldest first and big-endian.
-func (c Chain) Encode() []byte {
-	encoded := make([]byte, 0, hashSize*len(c.hashes))
-	for _, hash := range c.hashes {
+func (c Chain) Encode() []byte { return c.EncodeAfter(0) }
+
+// EncodeAfter is Encode for the hashes above version, which must not exceed Version.
+func (c Chain) EncodeAfter(version uint64) []byte {
+	hashes := c.hashes[len(c.hashes)-int(min(c.version-version, uint64(len(c.hashes)))):]
+	encoded := make([]byte, 0, hashSize*len(hashes))
+	for _, hash := range hashes {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(hash))
 	}
 	return encoded
@@ -74,13 +78,19 @@ func (c Chain) Encode() []byte {
 
 // Decode returns the chain that ends at version and has the snapshot section encoded.
 func Decode(version uint64, encoded []byte) (Chain, error) {
-	if len(encoded)%hashSize != 0 || uint64(len(encoded)/hashSize) > version {
-		return Chain{}, fmt.Errorf("version hashes have %d bytes, expected %d for each of at most %d versions",
-			len(encoded), hashSize, version)
+	chain := New(version)
+	err := chain.LoadHashes(encoded)
+	return chain, err
+}
+
+// LoadHashes adds the next part of the hashes of a chain that already has its final version.
+func (c *Chain) LoadHashes(encoded []byte) error {
+	if maxCount := c.version - uint64(len(c.hashes)); len(encoded)%hashSize != 0 || uint64(len(encoded)/hashSize) > maxCount {
+		return fmt.Errorf("version hashes have %d bytes, expected %d for each of at most %d versions", len(encoded), hashSize, maxCount)
 	}
-	chain := Chain{version: version}
 	for hash := range slices.Chunk(encoded, hashSize) {
-		chain.hashes = append(chain.hashes, Hash(binary.BigEndian.Uint64(hash)))
+		c.hashes = append(c.hashes, Hash(binary.BigEndian.Uint64(hash)))
 	}
-	return chain, nil
+	c.hashes = c.hashes[max(0, len(c.hashes)-retainedCount):]
+	return nil
 }

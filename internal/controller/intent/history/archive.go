@@ -55,6 +55,7 @@ type archive struct {
 	queues        map[uint64]*fragmentQueue // By owner.
 	queuesBySize  queueHeap
 	size, maxSize int
+	changedOwners map[uint64]ownerChange // nil until History.CaptureChanges is called.
 
 	expiredVersion   uint64 // The last version of which anything has expired.
 	discardedVersion uint64 // The last version that left the window without being archived.
@@ -135,12 +136,14 @@ func (a *archive) getOrAddQueue(owner uint64) *fragmentQueue {
 func (a *archive) insertFragment(owner, version uint64, entry []byte) {
 	queue := a.getOrAddQueue(owner)
 	a.size += queue.pushFragment(version, entry).GetWeight()
+	a.recordChange(owner, false)
 	heap.Fix(&a.queuesBySize, queue.heapIndex)
 }
 
 func (a *archive) evictOldestFragment(queue *fragmentQueue) {
 	fragment := queue.popFragment()
 	a.size -= fragment.GetWeight()
+	a.recordChange(queue.owner, false)
 	heap.Fix(&a.queuesBySize, queue.heapIndex)
 	a.expiredVersion = max(a.expiredVersion, fragment.version)
 }
@@ -153,6 +156,7 @@ func (a *archive) deleteOwner(owner uint64) {
 	a.size -= queue.Weight
 	heap.Remove(&a.queuesBySize, queue.heapIndex)
 	delete(a.queues, owner)
+	a.recordChange(owner, true)
 }
 
 // getOwnerExpiredVersion returns the last version that has expired for owner.

@@ -22,7 +22,7 @@ type Format1Chunk struct {
 // together, and only one bit of their origin. Its entries stay in the window after the level is raised.
 
 func (h *History) appendFormat1Entry(entry *Entry) {
-	if h.needsNewChunk(entry.Version) {
+	if h.needsNewChunk(format1, entry.Version) {
 		h.expireFormat1Chunks()
 	}
 	h.appendRecord(entry.Version, func(data []byte) []byte { return h.encodeFormat1Entry(data, entry) })

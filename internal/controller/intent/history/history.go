@@ -25,6 +25,8 @@ type History struct {
 	maxWindowSize int
 	archive       archive
 	symbols       []string // The strings that entries of format 1 refer to by index. Append-only.
+	// The window had the versions from capturedStart up to, but excluding, capturedEnd at the last call of CaptureChanges.
+	capturedStart, capturedEnd uint64
 }
 
 // A Range selects the versions above After in ascending order, or, if Before is not 0, those below it in descending order.
@@ -147,17 +149,17 @@ func (h *History) AppendEncoding(version uint64, encode func([]byte) []byte) {
 	h.appendRecord(version, encode)
 }
 
-func (h *History) needsNewChunk(version uint64) bool {
+func (h *History) needsNewChunk(format uint32, version uint64) bool {
 	const typicalEntryLimit = 512 // Leaves room for the last entry, so that data is rarely reallocated.
 	if len(h.chunks) == 0 {
 		return true
 	}
 	last := &h.chunks[len(h.chunks)-1]
-	return last.format != h.format || last.getEndVersion() != version || len(last.data) >= chunkSize-typicalEntryLimit
+	return last.format != format || last.getEndVersion() != version || len(last.data) >= chunkSize-typicalEntryLimit
 }
 
 func (h *History) appendRecord(version uint64, appendEncoding func([]byte) []byte) {
-	if h.needsNewChunk(version) {
+	if h.needsNewChunk(h.format, version) {
 		h.chunks = append(h.chunks, chunk{format: h.format, firstVersion: version, data: make([]byte, 0, chunkSize)})
 	}
 	chunk := &h.chunks[len(h.chunks)-1]

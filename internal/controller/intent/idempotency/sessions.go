@@ -104,6 +104,7 @@ type SessionStore struct {
 	byLastUse *btree.BTreeG[*Session]
 	owners    map[uint64]*sessionOwner
 	size      int
+	changes   collection.ChangeLog[*Session]
 }
 
 // NewSessionStore returns an empty store.
@@ -134,6 +135,7 @@ func (s *SessionStore) PutSession(added *Session) {
 	owner.byLastUse.Set(added)
 	owner.size += size
 	s.byID[added.ID] = added
+	s.changes.RecordAddition(added)
 	s.byLastUse.Set(added)
 	s.size += size
 }
@@ -146,6 +148,7 @@ func (s *SessionStore) removeSession(removed *Session) {
 		delete(s.owners, removed.OwnerID)
 	}
 	delete(s.byID, removed.ID)
+	s.changes.RecordRemoval(removed)
 	s.byLastUse.Delete(removed)
 	s.size -= size
 }
@@ -202,15 +205,20 @@ func (s *SessionStore) EnforceSizeLimit() {
 
 // CaptureSessions returns the current sessions. Later writes do not change the sequence.
 func (s *SessionStore) CaptureSessions() iter.Seq[*storedpb.Session] {
-	return collection.MapSequence(s.byLastUse.Copy().Scan, func(stored *Session) *storedpb.Session {
-		return &storedpb.Session{
-			Id: stored.ID, OwnerId: stored.OwnerID, LastUseUnixMilliseconds: stored.LastUseMilliseconds, Sequence: stored.Sequence,
-			Size: uint32(stored.size),
-			Outcomes: collection.MapSlice(stored.Outcomes, func(outcome Outcome) *storedpb.Outcome {
-				return &storedpb.Outcome{Version: outcome.Version, Rejection: EncodeOptionalRejection(outcome.Rejection)}
-			}),
-		}
-	})
+	return collection.MapSequence(s.byLastUse.Copy().Scan, (*Session).Encode)
+}
+
+// TakeChanges returns the sessions that s has lost and gained since the previous call. The first call only starts the tracking.
+func (s *SessionStore) TakeChanges() (removed, added []*Session) { return s.changes.Take() }
+
+// Encode returns the stored form of s.
+func (s *Session) Encode() *storedpb.Session {
+	return &storedpb.Session{
+		Id: s.ID, OwnerId: s.OwnerID, LastUseUnixMilliseconds: s.LastUseMilliseconds, Sequence: s.Sequence, Size: uint32(s.size),
+		Outcomes: collection.MapSlice(s.Outcomes, func(outcome Outcome) *storedpb.Outcome {
+			return &storedpb.Outcome{Version: outcome.Version, Rejection: EncodeOptionalRejection(outcome.Rejection)}
+		}),
+	}
 }
 
 // LoadSession adds an element of CaptureSessions.

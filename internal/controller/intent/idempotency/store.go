@@ -104,6 +104,13 @@ type Store struct {
 	unsharedCount  int
 	lastSequence   uint64
 	NextSweptOwner uint64
+	changes        collection.ChangeLog[OwnedResult]
+}
+
+// An OwnedResult is a result in the queue of an owner.
+type OwnedResult struct {
+	Result
+	owner uint64
 }
 
 // NewStore returns an empty store.
@@ -173,6 +180,7 @@ func (s *Store) AddResult(owner uint64, result Result) {
 		result.rejectionWeight = cmp.Or(result.rejectionWeight, getTextWeight(rejection))
 	}
 	queue.PushItem(result.Record)
+	s.changes.RecordAddition(OwnedResult{result, owner})
 	if !result.IsShared {
 		s.unsharedCount++
 	}
@@ -225,6 +233,7 @@ func (s *Store) expireResults(queue *resultQueue, expiry Expiry) (expiredCount i
 	for ; expiredCount < maxExpiryCount && len(queue.Items) > 0 && s.isOldestExpired(queue, expiry); expiredCount++ {
 		result := queue.PopItem()
 		rejection := collection.GetValue(&s.rejections, result.KeyHash)
+		s.changes.RecordRemoval(OwnedResult{Result{result, rejection}, queue.owner})
 		delete(s.positions, result.KeyHash)
 		if result.rejectionWeight > 0 {
 			collection.SetOrDelete(&s.rejections, result.KeyHash, nil)
@@ -283,9 +292,12 @@ func (s *Store) CaptureResults() iter.Seq[*storedpb.KeyedResult] {
 	return func(yield func(*storedpb.KeyedResult) bool) {
 		message := new(storedpb.KeyedResult)
 		for _, queue := range queues {
-			for index := range queue.Items {
-				encodeKeyedResult(message, queue.owner, &queue.Items[index], rejections)
-				if !yield(message) {
+			for _, record := range queue.Items {
+				result := OwnedResult{Result{Record: record}, queue.owner}
+				if record.rejectionWeight > 0 {
+					result.Rejection = collection.GetValue(rejections, record.KeyHash)
+				}
+				if !yield(result.Encode(message)) {
 					return
 				}
 			}
@@ -293,18 +305,22 @@ func (s *Store) CaptureResults() iter.Seq[*storedpb.KeyedResult] {
 	}
 }
 
-func encodeKeyedResult(message *storedpb.KeyedResult, owner uint64, r *Record, rejections *btree.Map[uint64, *syntax.Error]) {
+// TakeChanges returns the results that s has lost and gained since the previous call. The first call only starts the tracking.
+func (s *Store) TakeChanges() (removed, added []OwnedResult) { return s.changes.Take() }
+
+// Encode overwrites and returns message.
+func (r OwnedResult) Encode(message *storedpb.KeyedResult) *storedpb.KeyedResult {
 	*message = storedpb.KeyedResult{
-		Owner: owner, KeyHash: r.KeyHash, BodyHash: r.BodyHash, TokenId: r.TokenID, IsShared: r.IsShared,
+		Owner: r.owner, KeyHash: r.KeyHash, BodyHash: r.BodyHash, TokenId: r.TokenID, IsShared: r.IsShared,
 		Sequence: r.sequence, UnixMilliseconds: r.UnixMilliseconds, Version: r.Version,
 	}
 	if r.rejectionWeight > 0 {
-		rejection := collection.GetValue(rejections, r.KeyHash)
-		message.Rejection = newRejectionMessage(rejection)
-		if r.rejectionWeight != getTextWeight(rejection) {
+		message.Rejection = newRejectionMessage(r.Rejection)
+		if r.rejectionWeight != getTextWeight(r.Rejection) {
 			message.RejectionWeight = r.rejectionWeight
 		}
 	}
+	return message
 }
 
 // LoadResult adds an element of CaptureResults.

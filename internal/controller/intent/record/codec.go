@@ -15,8 +15,12 @@ type Codec[R any] struct {
 	Section protowire.Number
 	// Encode returns a message that is valid until buffers is used again.
 	Encode func(record *R, buffers *MessageBuffers) Message
-	Decode func(encoded []byte) (*R, error)
+	// NewDecoder returns a function that is not safe for concurrent use. interner may be nil.
+	NewDecoder func(interner *Interner) func(encoded []byte) (*R, error)
 }
+
+// An internable record can share its group names with other records.
+type internable interface{ InternGroups(*Interner) }
 
 // MessageBuffers holds the messages of the frequent kinds, so that encoding them allocates nothing.
 type MessageBuffers struct {
@@ -30,12 +34,19 @@ func newCodec[R, M any, P MessagePointer[M]](encode func(*R, *MessageBuffers) P,
 	return Codec[R]{
 		Section: findSection(P(new(M))),
 		Encode:  func(record *R, buffers *MessageBuffers) Message { return encode(record, buffers) },
-		Decode: func(encoded []byte) (*R, error) {
-			message, err := DecodeMessage[M, P](encoded)
-			if err != nil {
-				return nil, err
+		NewDecoder: func(interner *Interner) func([]byte) (*R, error) {
+			decodeMessage := NewMessageDecoder[M, P]()
+			return func(encoded []byte) (*R, error) {
+				message, err := decodeMessage(encoded)
+				if err != nil {
+					return nil, err
+				}
+				record := decode(message)
+				if typed, hasGroups := any(record).(internable); hasGroups && interner != nil {
+					typed.InternGroups(interner)
+				}
+				return record, nil
 			}
-			return decode(message), nil
 		},
 	}
 }

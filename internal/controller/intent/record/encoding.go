@@ -40,13 +40,29 @@ func AppendSizedMessage(buffer []byte, message Message, size int) []byte {
 // DecodeMessage rejects an unknown field, because a replica that dropped it would diverge from the others.
 func DecodeMessage[M any, P MessagePointer[M]](encoded []byte) (P, error) {
 	message := P(new(M))
-	if err := message.UnmarshalVT(encoded); err != nil {
+	if err := decodeInto(message, encoded); err != nil {
 		return nil, err
 	}
-	if reflected := message.ProtoReflect(); len(reflected.GetUnknown()) > 0 {
-		return nil, fmt.Errorf("a field of %s needs a later release of this program", reflected.Descriptor().Name())
-	}
 	return message, nil
+}
+
+// NewMessageDecoder returns a DecodeMessage whose result is overwritten by its next call. The fields of a result may be retained.
+func NewMessageDecoder[M any, P MessagePointer[M]]() func(encoded []byte) (P, error) {
+	message := P(new(M))
+	return func(encoded []byte) (P, error) {
+		*message = *new(M)
+		return message, decodeInto(message, encoded)
+	}
+}
+
+func decodeInto(message Message, encoded []byte) error {
+	if err := message.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	if reflected := message.ProtoReflect(); len(reflected.GetUnknown()) > 0 {
+		return fmt.Errorf("a field of %s needs a later release of this program", reflected.Descriptor().Name())
+	}
+	return nil
 }
 
 // Command headers and history records of format 1 are sequences of unsigned varints and length-prefixed byte strings.

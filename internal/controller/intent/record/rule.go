@@ -78,6 +78,11 @@ func (r *Rule) GetTableSize() int {
 	return RuleEntrySize + len(r.Name) + len(r.TargetGroup) + len(r.RemoteGroup)
 }
 
+// InternGroups modifies a rule that is not stored yet.
+func (r *Rule) InternGroups(interner *Interner) {
+	r.TargetGroup, r.RemoteGroup = interner.InternName(r.TargetGroup), interner.InternName(r.RemoteGroup)
+}
+
 // RuleCodec is the stored form of a Rule.
 var RuleCodec = newCodec(encodeRule, decodeRule)
 

@@ -99,6 +99,7 @@ func (s *Set) Install(prepared *Set, changes []Change, version uint64) {
 		for index := range span.Closed {
 			span.Closed[index].LeftAt = min(span.Closed[index].LeftAt, version)
 		}
+		s.recordWrite(span.NetworkID)
 		s.byNetwork[span.NetworkID] = span
 		if len(span.Closed) > 0 {
 			s.withClosedIntervals[span.NetworkID] = span

@@ -14,11 +14,13 @@ type Set struct {
 	withClosedIntervals map[uint64]*Span
 	networksByHost      map[uint64][]uint64 // The sorted networks that have a port on each host.
 	departuresByHost    map[uint64]uint64   // The highest LeftAt of each host's closed intervals.
+	// previousSpans holds the written spans as they were at the last call of TakeChanges. It is nil before the first.
+	previousSpans map[uint64]Span
 }
 
 // NewSet returns a set without intervals.
 func NewSet() Set {
-	return Set{map[uint64]*Span{}, map[uint64]*Span{}, map[uint64][]uint64{}, map[uint64]uint64{}}
+	return Set{map[uint64]*Span{}, map[uint64]*Span{}, map[uint64][]uint64{}, map[uint64]uint64{}, nil}
 }
 
 // Get returns the span of a network, which is valid until the next write. It is the zero value if it has no interval.
@@ -89,6 +91,7 @@ func (s *Set) CaptureIntervals() (open, closed iter.Seq[Interval]) {
 }
 
 func (s *Set) getWritableSpan(networkID uint64) *Span {
+	s.recordWrite(networkID)
 	writable := s.byNetwork[networkID]
 	if writable == nil {
 		writable = &Span{NetworkID: networkID}
@@ -134,6 +137,7 @@ func (s *Set) Prune(getAppliedVersion func(hostID uint64) uint64) (networkIDs []
 		return appliedVersion >= departureVersion
 	})
 	for networkID, span := range s.withClosedIntervals {
+		s.recordWrite(networkID)
 		span.cloneForWrite()
 		span.Closed = collection.ShrinkSlice(slices.DeleteFunc(span.Closed, func(interval Interval) bool {
 			appliedVersion, keepsInterval := appliedVersions[interval.HostID]

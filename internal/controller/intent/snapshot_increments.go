@@ -1,0 +1,177 @@
+package intent
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/storedpb"
+)
+
+// An encoded increment is incrementMagic and two bodies of a snapshot of format 2: the elements that the state has lost, and those
+// that it has gained. A removal repeats the whole element, so no section needs a key, and an increment that does not continue its
+// snapshot fails to load. See journal/snapshot-increments.md.
+const incrementMagic = "fabric-intent-increment\n\x01"
+
+// A changeTracker holds what the next increment needs. The history, the spans and the idempotency stores log their own changes.
+type changeTracker struct {
+	isStarted       bool
+	records         map[protowire.Number]*collection.ChangeLog[any] // By section.
+	networkVersions collection.ChangeLog[networkVersion]
+	departures      collection.ChangeLog[departure]
+	// hashedVersion and capturedSections are those of the last increment. The latter holds the sections without captureChanges.
+	hashedVersion    uint64
+	capturedSections map[protowire.Number]iter.Seq[record.Message]
+}
+
+// sectionChanges holds the elements that a section has lost and gained. Later writes must not change the sequences, and an element
+// may be in both.
+type sectionChanges struct{ removed, added iter.Seq[record.Message] }
+
+// newSectionChanges converts the result of collection.ChangeLog.Take.
+func newSectionChanges[T any, M record.Message](removed, added []T, encode func(T) M) sectionChanges {
+	convert := func(value T) record.Message { return encode(value) }
+	return sectionChanges{collection.MapSequence(slices.Values(removed), convert), collection.MapSequence(slices.Values(added), convert)}
+}
+
+// newSectionAdditions is for a section whose added elements also tell what it has lost.
+func newSectionAdditions[M record.Message](added iter.Seq[M]) sectionChanges {
+	return sectionChanges{func(func(record.Message) bool) {}, eraseMessageType(added)}
+}
+
+// An Increment holds the changes of a State between two calls of CaptureIncrement.
+type Increment struct {
+	sections []sectionChanges // Parallel to snapshotSections.
+}
+
+// CaptureIncrement returns the changes since its previous call, and needs exclusive access. It returns nil below Level4, and at its
+// first call at that level. From then on the state holds its changes in memory until the next call.
+func (s *State) CaptureIncrement() *Increment {
+	if !s.HasLevel(Level4) {
+		return nil
+	}
+	increment := &Increment{collection.MapSlice(snapshotSections, s.captureSectionChanges)}
+	if !s.changes.isStarted {
+		s.changes.isStarted = true
+		return nil
+	}
+	return increment
+}
+
+func (s *State) captureSectionChanges(section snapshotSection) sectionChanges {
+	if section.captureChanges != nil {
+		return section.captureChanges(s)
+	}
+	changes := sectionChanges{s.changes.capturedSections[section.number], section.capture(s)}
+	collection.SetMapValue(&s.changes.capturedSections, section.number, changes.added)
+	return changes
+}
+
+// Encode may run concurrently with any method of the State.
+func (i *Increment) Encode(writer io.Writer) error {
+	removals, additions := []byte(incrementMagic), []byte(nil)
+	for index, changes := range i.sections {
+		number := snapshotSections[index].number
+		removed, added := encodeElements(number, changes.removed), encodeElements(number, changes.added)
+		netCounts := make(map[string]int, len(removed)+len(added))
+		for _, element := range added {
+			netCounts[element]++
+		}
+		for _, element := range removed {
+			if netCounts[element]--; netCounts[element] < 0 {
+				removals = append(removals, element...)
+			}
+		}
+		for _, element := range added {
+			if netCounts[element] > 0 {
+				netCounts[element]--
+				additions = append(additions, element...)
+			}
+		}
+	}
+	for _, body := range [][]byte{removals, additions} {
+		if _, err := writer.Write(appendElement(body, endSectionNumber, &storedpb.End{})); err != nil {
+			return fmt.Errorf("encode intent increment: %w", err)
+		}
+	}
+	return nil
+}
+
+func encodeElements(number protowire.Number, messages iter.Seq[record.Message]) (elements []string) {
+	var buffer []byte
+	for message := range messages {
+		buffer = appendElement(buffer[:0], number, message)
+		elements = append(elements, string(buffer))
+	}
+	return elements
+}
+
+// splitIncrement returns the blocks of an encoded increment.
+func splitIncrement(encoded []byte, layer int) (removed, added []elementBlock, err error) {
+	body, hasMagic := bytes.CutPrefix(encoded, []byte(incrementMagic))
+	if !hasMagic {
+		return nil, nil, fmt.Errorf("increment %d does not start with %q", layer, incrementMagic)
+	}
+	if removed, body, err = splitBlocks(body, layer); err == nil {
+		added, _, err = splitBlocks(body, layer)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("increment %d: %w", layer, err)
+	}
+	return removed, added, nil
+}
+
+// A storedSection holds the elements of one section in a snapshot and its increments.
+type storedSection struct {
+	number protowire.Number
+	// Both lists are in layer order.
+	blocks, removedBlocks []elementBlock
+	// removalLayers holds the last layer that removes each encoded message.
+	removalLayers map[string]int
+	skippedCount  atomic.Int64
+}
+
+func countElements(blocks []elementBlock) (count int) {
+	for _, block := range blocks {
+		count += block.elementCount
+	}
+	return count
+}
+
+// indexRemovals must precede iterateLiveMessages.
+func (s *storedSection) indexRemovals() {
+	s.removalLayers = make(map[string]int, countElements(s.removedBlocks))
+	for _, block := range s.removedBlocks {
+		for message := range block.iterateMessages() {
+			s.removalLayers[string(message)] = block.layer
+		}
+	}
+}
+
+// iterateLiveMessages skips the elements of block that a later layer removes. Calls for different blocks may run concurrently.
+func (s *storedSection) iterateLiveMessages(block elementBlock) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for message := range block.iterateMessages() {
+			if s.removalLayers[string(message)] > block.layer {
+				s.skippedCount.Add(1)
+			} else if !yield(message) {
+				return
+			}
+		}
+	}
+}
+
+// checkRemovals requires that iterateLiveMessages has run once for every block.
+func (s *storedSection) checkRemovals() error {
+	if expected := countElements(s.removedBlocks); int(s.skippedCount.Load()) != expected {
+		return fmt.Errorf("section %d: the %d removals of the increments match %d elements", s.number, expected, s.skippedCount.Load())
+	}
+	return nil
+}
