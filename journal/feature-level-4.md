@@ -30,8 +30,9 @@ A snapshot follows every raise, so that a later release needs the replay of a le
 ## Texts
 
 A stored rejection has a fixed weight, which is stored with it. So the raise rewrites nothing. Weighing all stored results again at the raise would
-copy up to a million of them on the applier. The weight must hold the longest message, so 80 MiB now hold 87,000 rejections, where they held 79,000 to
-437,000. A small weight with a separate, local limit on texts would keep the count. It was not built: the refused requests are invalid anyway.
+copy up to a million of them on the applier. The first version made the weight hold the longest message, so 80 MiB held 87,000 rejections, where they had held
+79,000 to 437,000. That was a wrong trade: in an earlier bug's scenario, four tenants within their rate limits got 429 for their 210,000 invalid requests.
+Now the weight allows 291,000, and a third of the 80 MiB is a pool for long texts. A text is no result, so the store may shorten it when the pool is full.
 
 ## Estimates
 

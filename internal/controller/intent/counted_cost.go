@@ -21,24 +21,27 @@ const (
 	foreignNetworkCost = 500
 )
 
-// countExecutionCost returns the cost of the operations, whether they were accepted or rejected.
+// countExecutionCost returns the cost of a tenant's operations, whether they were accepted or rejected.
 func (t *transaction) countExecutionCost() (cost int) {
+	if !t.actor.IsTenant() {
+		return 0
+	}
 	for _, write := range t.writes {
 		cost += 1 + write.kind.measureEntry(write.previous)/tableBytesPerWrite
 	}
 	// The conflict check suspends the rules that name a deleted network.
-	if tenant := t.tenantsByID[t.actor.TenantID]; tenant != nil && len(t.deletedNetworks) > 0 && len(t.writtenRules) > 0 {
-		cost += tenant.rules.Len()
+	if len(t.deletedNetworks) > 0 && len(t.writtenRules) > 0 {
+		cost += t.tenantsByID[t.actor.TenantID].rules.Len()
 	}
 	return max(0, cost-freeWritesPerOperation*len(t.command.Operations))
 }
 
 // countCommitCost returns the cost of the spans and scopes of a tenant's accepted transaction. Ports bound the hosts of a span.
 func (t *transaction) countCommitCost() (cost int) {
-	tenant := t.tenantsByID[t.actor.TenantID]
-	if tenant == nil {
+	if !t.actor.IsTenant() {
 		return 0
 	}
+	tenant := t.tenantsByID[t.actor.TenantID]
 	for index := range t.networkChanges {
 		change := &t.networkChanges[index]
 		switch network := t.networksByID[change.NetworkID]; {

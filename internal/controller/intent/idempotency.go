@@ -89,7 +89,7 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 		}
 	}
 	if rejection != nil {
-		stored.SetRejection(*rejection, s.HasLevel(Level4))
+		s.keyedResults.SetRejection(owner, &stored, *rejection, s.HasLevel(Level4))
 	} else if owner == idempotency.ProviderKeyOwner {
 		owner = s.getKeyOwner(actor, command.Operations) // The transaction may have created its tenant.
 	}

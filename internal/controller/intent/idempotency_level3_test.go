@@ -60,7 +60,7 @@ func TestStoredRejectionsAreBounded(t *testing.T) {
 	_, err := acme.applyAfter(0, "multibyte", "type: rule_delete, tenant: acme, name: a"+strings.Repeat("語", 255))
 	require.True(t, utf8.ValidString(err.Error()))
 
-	requireCode(t, CodeRateLimited, acme.repeatWithNewKeys(120_000, deleteAbsentRule))
+	requireCode(t, CodeRateLimited, acme.repeatWithNewKeys(300_000, deleteAbsentRule))
 	require.Less(t, len(encodeSnapshot(t, f.Snapshot())), 80<<20)
 	*f.State = *reloadState(t, f.State)
 	_, err = acme.applyAfter(14*time.Minute, "refused", deleteAbsentRule)

@@ -29,8 +29,8 @@ const (
 	// A key weighs 1, which is about bytesPerKeyWeight bytes. A rejection weighs more.
 	bytesPerKeyWeight  = 96
 	minRejectionWeight = 2
-	// fixedRejectionWeight holds a message of maxStoredMessageSize and the name of a conflicting rule.
-	fixedRejectionWeight = 10
+	// From feature level 4, every rejection has fixedRejectionWeight. What it has above minRejectionWeight is pooled for all texts.
+	fixedRejectionWeight = 3
 	// From feature level 3, while all rejections exceed MaxRejectionWeight, an owner above an equal share stores no further one.
 	// The share is bounded, because owners that arrive one after another would otherwise add a multiple of the limit.
 	minRejectionShareCount  = 256
@@ -64,12 +64,29 @@ type Record struct {
 // GetWeight implements the constraint of collection.WeightedQueue.
 func (r Record) GetWeight() int { return 1 + int(r.rejectionWeight) }
 
-// SetRejection stores a copy of rejection. With hasFixedWeight, as from feature level 4, its text has no effect on the store.
-func (r *Result) SetRejection(rejection syntax.Error, hasFixedWeight bool) {
-	r.Rejection = &rejection
-	if hasFixedWeight {
-		r.rejectionWeight = fixedRejectionWeight
+// SetRejection stores a copy of rejection in a result that owner is about to add. With hasFixedWeight, as from feature level 4, its
+// text has no effect on what the store accepts or expires. Instead, an owner above its share of the texts stores a short one.
+func (s *Store) SetRejection(owner uint64, result *Result, rejection syntax.Error, hasFixedWeight bool) {
+	result.Rejection = &rejection
+	if !hasFixedWeight {
+		return
 	}
+	result.rejectionWeight = fixedRejectionWeight
+	queue := collection.GetValue(&s.queues, owner)
+	if queue != nil && getExtraWeight(&rejection) > 0 &&
+		queue.extraTextWeight > s.getRejectionShare()/fixedRejectionWeight && s.extraTextWeight > MaxRejectionWeight/fixedRejectionWeight {
+		rejection.Message, rejection.ConflictsWith = shortMessage, ""
+	}
+}
+
+const shortMessage = "an earlier request with this idempotency key was rejected"
+
+// getExtraWeight returns the weight of the text of rejection, which may be nil, beyond minRejectionWeight.
+func getExtraWeight(rejection *syntax.Error) int {
+	if rejection == nil {
+		return 0
+	}
+	return int(getTextWeight(rejection) - minRejectionWeight)
 }
 
 // Replay answers a request that has the key of r.
@@ -87,7 +104,8 @@ func (r *Result) Replay(bodyHash uint64) (version uint64, rejection *syntax.Erro
 // A resultQueue holds the results of one owner. It is never empty.
 type resultQueue struct {
 	collection.WeightedQueue[Record]
-	owner uint64
+	owner           uint64
+	extraTextWeight int
 }
 
 type resultPosition struct {
@@ -97,14 +115,15 @@ type resultPosition struct {
 
 // A Store holds one queue for each owner, and an index by key hash.
 type Store struct {
-	queues         btree.Map[uint64, *resultQueue]
-	positions      map[uint64]resultPosition
-	rejections     btree.Map[uint64, *syntax.Error] // By key hash.
-	weight         int
-	unsharedCount  int
-	lastSequence   uint64
-	NextSweptOwner uint64
-	changes        collection.ChangeLog[OwnedResult]
+	queues          btree.Map[uint64, *resultQueue]
+	positions       map[uint64]resultPosition
+	rejections      btree.Map[uint64, *syntax.Error] // By key hash.
+	weight          int
+	extraTextWeight int // The sum of getExtraWeight. No result of Apply depends on it.
+	unsharedCount   int
+	lastSequence    uint64
+	NextSweptOwner  uint64
+	changes         collection.ChangeLog[OwnedResult]
 }
 
 // An OwnedResult is a result in the queue of an owner.
@@ -178,6 +197,7 @@ func (s *Store) AddResult(owner uint64, result Result) {
 	if rejection := result.Rejection; rejection != nil {
 		collection.SetOrDelete(&s.rejections, result.KeyHash, rejection)
 		result.rejectionWeight = cmp.Or(result.rejectionWeight, getTextWeight(rejection))
+		s.addExtraWeight(queue, getExtraWeight(rejection))
 	}
 	queue.PushItem(result.Record)
 	s.changes.RecordAddition(OwnedResult{result, owner})
@@ -194,10 +214,18 @@ type Expiry struct {
 	ClockSteps       ClockSteps
 }
 
+func (s *Store) addExtraWeight(queue *resultQueue, increment int) {
+	queue.extraTextWeight += increment
+	s.extraTextWeight += increment
+}
+
+func (s *Store) getRejectionShare() int {
+	return max(minOwnerRejectionWeight, MaxRejectionWeight/max(s.queues.Len(), minRejectionShareCount))
+}
+
 // hasExcessRejections reports whether the owner of queue, which may be nil, has reached its limit of rejections.
 func (s *Store) hasExcessRejections(queue *resultQueue) bool {
-	equalShare := max(minOwnerRejectionWeight, MaxRejectionWeight/max(s.queues.Len(), minRejectionShareCount))
-	return queue != nil && queue.Weight-len(queue.Items) > equalShare && s.weight-len(s.positions) > MaxRejectionWeight
+	return queue != nil && queue.Weight-len(queue.Items) > s.getRejectionShare() && s.weight-len(s.positions) > MaxRejectionWeight
 }
 
 // ReserveCapacity expires keys of owner, and of all other owners in turn. It reports whether owner may add a key.
@@ -237,6 +265,7 @@ func (s *Store) expireResults(queue *resultQueue, expiry Expiry) (expiredCount i
 		delete(s.positions, result.KeyHash)
 		if result.rejectionWeight > 0 {
 			collection.SetOrDelete(&s.rejections, result.KeyHash, nil)
+			s.addExtraWeight(queue, -getExtraWeight(rejection))
 		}
 		s.weight -= result.GetWeight()
 		if !result.IsShared {
@@ -259,7 +288,7 @@ func (s *Store) isAmongLatest(record *Record) bool {
 // retireResult keeps a key without the message of its rejection, because no check of key sequences refuses its duplicates yet.
 func (s *Store) retireResult(record Record, rejection *syntax.Error) {
 	if rejection != nil {
-		rejection = syntax.NewError(rejection.Code, "", "an earlier request with this idempotency key was rejected")
+		rejection = syntax.NewError(rejection.Code, "", shortMessage)
 		record.rejectionWeight = minRejectionWeight
 	}
 	s.AddResult(RetiredKeyOwner, Result{record, rejection})

@@ -1,11 +1,13 @@
 package idempotency
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 func TestClockStepsDoNotCountTowardTheAgeOfAKey(t *testing.T) {
@@ -59,4 +61,25 @@ func TestOnlyTheKeyCountShortensRetention(t *testing.T) {
 	require.True(t, store.ReserveCapacity(1, expiry))
 	require.Nil(t, store.FindResult(9))
 	require.NotNil(t, store.FindResult(10))
+}
+
+func TestOnlyAnOwnerAboveItsShareOfTextsStoresAShortOne(t *testing.T) {
+	const floodingOwner, otherOwner = 1, 2
+	store, rejection := NewStore(), syntax.Error{Code: syntax.CodeNotFound, Field: "name", Message: strings.Repeat("x", maxStoredMessageSize)}
+	addRejection := func(owner uint64) syntax.Error {
+		result := Result{Record: Record{KeyHash: store.GetNextSequence()}}
+		store.SetRejection(owner, &result, rejection, true)
+		store.AddResult(owner, result)
+		return *result.Rejection
+	}
+	textSize := 0
+	for range 100_000 {
+		textSize += len(addRejection(floodingOwner).Message)
+	}
+	require.Less(t, textSize, 40<<20)
+	require.Equal(t, syntax.Error{Code: rejection.Code, Field: rejection.Field, Message: shortMessage}, addRejection(floodingOwner))
+	for range 10 {
+		require.Equal(t, rejection, addRejection(otherOwner))
+	}
+	require.Equal(t, 100_011*(1+fixedRejectionWeight), store.GetWeight())
 }
