@@ -22,7 +22,9 @@ type connectionState struct {
 	accepted *acceptor.Connection
 	// previousAddress is that field of the Hello.
 	previousAddress string
-	helloTime       time.Time
+	// endTransfer follows the acknowledgment of a resync with chunks. It is nil before one, and may be called again.
+	endTransfer func()
+	helloTime   time.Time
 }
 
 func newAcceptor(r *Reconciler) *acceptor.Acceptor {

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"norvale.example/fabric/internal/controller/acceptor"
 	"norvale.example/fabric/internal/controller/enforcement"
@@ -118,6 +119,7 @@ type Reconciler struct {
 	startTime        time.Time // The origin of the times that are kept as offsets.
 	acceptor         *acceptor.Acceptor
 	planner          *resync.Planner
+	resyncTransfers  *semaphore.Weighted
 	chunkPermits     chan struct{}
 	isIsolated       atomic.Bool
 	isClusterLagging atomic.Bool
@@ -139,13 +141,14 @@ type Reconciler struct {
 // New returns a reconciler without sessions.
 func New(config Config) *Reconciler {
 	r := &Reconciler{
-		config:       config,
-		metrics:      newMetrics(config.Registerer),
-		startTime:    time.Now(),
-		planner:      resync.NewPlanner(),
-		chunkPermits: newChunkPermits(),
-		store:        logStore{logs: updatelog.Store{}, loads: loadTable{}, backlog: backlog{sizes: map[uint64]int{}}},
-		standbys:     map[uint64]*session{},
+		config:          config,
+		metrics:         newMetrics(config.Registerer),
+		startTime:       time.Now(),
+		planner:         resync.NewPlanner(),
+		resyncTransfers: semaphore.NewWeighted(maxResyncTransferSize),
+		chunkPermits:    newChunkPermits(),
+		store:           logStore{logs: updatelog.Store{}, loads: loadTable{}, backlog: backlog{sizes: map[uint64]int{}}},
+		standbys:        map[uint64]*session{},
 	}
 	r.acceptor, r.balance.redirectTimes = newAcceptor(r), map[*session]time.Time{}
 	for index := range r.shards {

@@ -105,6 +105,9 @@ func (s *session) serve(hello *protocol.Hello) error {
 func (s *session) handleMessage(message *protocol.SwitchMessage) error {
 	switch {
 	case message.Acknowledgment != nil:
+		if s.endTransfer != nil {
+			s.endTransfer()
+		}
 		return s.shard.handleAcknowledgment(s, message.Acknowledgment)
 	case message.PendingWrite != nil:
 		s.shard.handlePendingWrite(s, message.PendingWrite)
