@@ -145,6 +145,10 @@ func countElements(blocks []elementBlock) (count int) {
 	return count
 }
 
+func (s *storedSection) countLiveElements() int {
+	return max(countElements(s.blocks)-countElements(s.removedBlocks), 0)
+}
+
 // indexRemovals must precede iterateLiveMessages.
 func (s *storedSection) indexRemovals() {
 	s.removalLayers = make(map[string]int, countElements(s.removedBlocks))

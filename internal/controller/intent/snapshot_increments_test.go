@@ -32,7 +32,7 @@ func startIncrements(t testing.TB, state *State) []byte {
 // dumpSections returns every stored element, but the entries of the histories instead of their chunks, whose bounds have no effect.
 func dumpSections(s *State) (dump []any) {
 	for _, section := range snapshotSections {
-		if section.finishLoad == nil {
+		if section.number != getSectionNumber("operation_history") && section.number != getSectionNumber("value_history") {
 			dump = append(dump, encodeElements(section.number, section.capture(s)))
 		}
 	}

@@ -23,7 +23,7 @@ const (
 	phaseConcurrent
 	// phaseSharded holds the ports and rules, which follow phaseSerial (snapshot_shards.go).
 	phaseSharded
-	// phaseLast may read all records and spans.
+	// phaseLast may read the span intervals and the records of phaseSerial.
 	phaseLast
 )
 
@@ -71,6 +71,8 @@ func (l snapshotLoader) assignBlocks(layers [][]elementBlock, getList func(*stor
 }
 
 func (l snapshotLoader) loadSections() error {
+	l.tenantsByID = make(map[uint64]*tenantIndex, l.sections[tenantKind.codec.Section].countLiveElements())
+	l.networksByID = make(map[uint64]*networkIndex, l.sections[networkKind.codec.Section].countLiveElements())
 	if err := l.loadPhase(phaseFirst); err != nil {
 		return err
 	}
@@ -102,7 +104,7 @@ func (l snapshotLoader) loadSection(section snapshotSection) error {
 	stored := l.sections[section.number]
 	stored.indexRemovals()
 	if section.beginLoad != nil {
-		section.beginLoad(l.State, countElements(stored.blocks)-countElements(stored.removedBlocks))
+		section.beginLoad(l.State, stored.countLiveElements())
 	}
 	load := section.newLoader(l.State)
 	for _, block := range stored.blocks {
@@ -137,18 +139,27 @@ func (l snapshotLoader) loadRecords(waitForSpans func() error) error {
 		return err
 	}
 	portShards, ruleShards := l.newShards(), l.newShards()
-	if err := loadShards(portKind, ports, portShards); err != nil {
+	var sharding errgroup.Group
+	sharding.Go(func() error { return loadShards(portKind, ports, portShards) })
+	sharding.Go(func() error {
+		if err := waitForSpans(); err != nil {
+			return err
+		}
+		return l.loadPhase(phaseLast)
+	})
+	if err := sharding.Wait(); err != nil {
 		return err
 	}
 	var indexing errgroup.Group
 	indexing.Go(func() error {
-		if err := waitForSpans(); err != nil {
-			return err
-		}
 		l.countShardBindings(portShards)
-		return l.loadPhase(phaseLast)
+		return nil
 	})
-	indexing.Go(func() error { return l.indexAllLocations(ports) })
+	indexing.Go(func() error {
+		l.indexAllLocations(ports)
+		l.indexBoundNetworks()
+		return nil
+	})
 	indexing.Go(func() error { return loadShards(ruleKind, rules, ruleShards) })
 	err := indexing.Wait()
 	for _, shard := range slices.Concat(portShards, ruleShards) {

@@ -36,7 +36,8 @@ var snapshotSections = slices.Concat(
 		defineHistorySection("operation_history", func(s *State) *history.History { return &s.history }),
 		defineHistorySection("value_history", func(s *State) *history.History { return &s.valueHistory }),
 		defineSection("machines", captureMachines, loadMachines, snapshotSection{}),
-		defineSection("version_hashes", captureVersionHashes, loadVersionHashes, snapshotSection{captureChanges: captureNewVersionHashes}),
+		defineSection("version_hashes", captureVersionHashes, loadVersionHashes,
+			snapshotSection{phase: phaseConcurrent, captureChanges: captureNewVersionHashes, finishLoad: func(s *State) { s.hashChain.Trim() }}),
 		defineSection("sessions", captureSessions, loadSession,
 			snapshotSection{phase: phaseConcurrent, captureChanges: captureSessionChanges}),
 		defineSection("reserved_ids", captureReservedIDs, loadReservedIDs, snapshotSection{}),
@@ -108,6 +109,9 @@ func captureMetadata(s *State) iter.Seq[*storedpb.Metadata] {
 		Level1Tokens: collection.MapSlice(s.metadata.Level1Tokens, func(token level1Token) *storedpb.Level1Token {
 			return &storedpb.Level1Token{KeyNamespace: token.keyNamespace, TokenId: token.tokenID}
 		}),
+		HashCheckpoints: collection.MapSlice(s.hashChain.Checkpoints(), func(checkpoint hashchain.Checkpoint) *storedpb.HashCheckpoint {
+			return &storedpb.HashCheckpoint{Version: checkpoint.Version, UnixSeconds: checkpoint.UnixSeconds}
+		}),
 		Restores: collection.MapSlice(s.metadata.Restores, func(restore Restore) *storedpb.Restore {
 			return &storedpb.Restore{BackupVersion: restore.BackupVersion, Version: restore.Version, Released: restore.Released}
 		}),
@@ -129,7 +133,9 @@ func loadMetadata(s *State, m *storedpb.Metadata) error {
 		}),
 	}
 	s.keyedResults.NextSweptOwner = m.NextSweptKeyOwner
-	s.hashChain = hashchain.New(m.Version)
+	s.hashChain = hashchain.New(m.Version, collection.MapSlice(m.HashCheckpoints, func(checkpoint *storedpb.HashCheckpoint) hashchain.Checkpoint {
+		return hashchain.Checkpoint{Version: checkpoint.Version, UnixSeconds: checkpoint.UnixSeconds}
+	})...)
 	return nil
 }
 
@@ -254,7 +260,7 @@ func captureKeyedResultChanges(s *State) sectionChanges {
 	return newSectionChanges(removed, added, func(result idempotency.OwnedResult) *storedpb.KeyedResult { return result.Encode(message) })
 }
 
-func reserveKeyedResults(s *State, keyCount int) { s.keyedResults.ReserveKeys(max(keyCount, 0)) }
+func reserveKeyedResults(s *State, keyCount int) { s.keyedResults.ReserveKeys(keyCount) }
 
 func loadKeyedResult(s *State, m *storedpb.KeyedResult) error { return s.keyedResults.LoadResult(m) }
 

@@ -6,6 +6,8 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/span"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // A shard is a State that shares its tenants and networks with the one that is being loaded, and writes only its own tenants or hosts.
@@ -64,7 +66,13 @@ func loadShards[R any](kind *recordKind[R], records [][]*R, shards []*State) err
 		return nil
 	})
 	return collection.RunParallel(tenantShardCount, func(shardIndex int) error {
-		shard := shards[shardIndex]
+		shard, recordCount := shards[shardIndex], 0
+		for index := range partitions {
+			recordCount += len(partitions[index][shardIndex])
+		}
+		if kind.entryKind == flowtable.KindPort {
+			shard.spanLog.bindings = make([]span.CountChange, 0, recordCount)
+		}
 		for index := range partitions {
 			for _, loaded := range partitions[index][shardIndex] {
 				if err := kind.loadRecord(shard, loaded); err != nil {
@@ -77,19 +85,29 @@ func loadShards[R any](kind *recordKind[R], records [][]*R, shards []*State) err
 	})
 }
 
-// countShardBindings completes the spans. The peerings go first, because they count only the ports that a span already has.
+// countShardBindings completes the members of the spans. The peerings go first, because they count only the ports that a span already has.
 func (l snapshotLoader) countShardBindings(portShards []*State) {
 	l.countSpanReferences()
+	t := &transaction{State: l.State, version: l.Version()}
 	for _, shard := range portShards {
-		l.spanLog = shard.spanLog
-		l.countSpanReferences()
+		t.updateReferences(&l.spans, shard.spanLog, func(span.Change) {})
+		for _, change := range shard.spanLog.bindings {
+			l.spans.AddPortCount(change)
+		}
+	}
+}
+
+// indexBoundNetworks must follow indexAllLocations.
+func (l snapshotLoader) indexBoundNetworks() {
+	for hostID, host := range l.hostsByID {
+		l.spans.SetBoundNetworkIDs(hostID, collection.SortUnique(host.ports.Values()))
 	}
 }
 
 // indexAllLocations has the effect of indexLocations for each of ports.
-func (l snapshotLoader) indexAllLocations(ports [][]*Port) error {
+func (l snapshotLoader) indexAllLocations(ports [][]*Port) {
 	var formerPorts [hostShardCount]map[uint64]*portSet
-	err := collection.RunParallel(hostShardCount, func(shardIndex int) error {
+	_ = collection.RunParallel(hostShardCount, func(shardIndex int) error {
 		shard := &State{hostsByID: l.hostsByID, formerPorts: map[uint64]*portSet{}}
 		isInShard := func(hostID uint64) bool { return scrambleID(hostID)%hostShardCount == uint64(shardIndex) }
 		for _, block := range ports {
@@ -103,5 +121,4 @@ func (l snapshotLoader) indexAllLocations(ports [][]*Port) error {
 	for _, byHost := range formerPorts {
 		maps.Copy(l.formerPorts, byHost)
 	}
-	return err
 }

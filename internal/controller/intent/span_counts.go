@@ -26,7 +26,7 @@ func (s *State) takeSpanLog() spanLog {
 // appendReferenceChanges appends the effect of log on the reference counts. Changed peers count with their old bindings,
 // and changed bindings count with the new peers.
 func (s *State) appendReferenceChanges(changes []span.CountChange, spans *span.Set, log spanLog) []span.CountChange {
-	maxCount := 0
+	maxCount := len(log.bindings)
 	for _, change := range log.peers {
 		maxCount += len(spans.Get(change.TargetID).Members)
 	}

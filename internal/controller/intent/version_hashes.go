@@ -21,6 +21,9 @@ func (t *transaction) appendVersionHash() {
 	input := binary.BigEndian.AppendUint64(buffer[:0], uint64(t.hashChain.GetLastHash()))
 	input = appendHashedEntry(input, t.command)
 	input = appendHashedResults(input, t.State, t.change)
+	if t.HasLevel(Level4) {
+		t.hashChain.RecordTime(hashchain.Checkpoint{Version: t.version, UnixSeconds: t.command.Time.Unix()})
+	}
 	t.hashChain.Append(t.version, binary.BigEndian.AppendUint64(input, t.recordHash))
 }
 

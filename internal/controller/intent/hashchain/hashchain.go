@@ -10,9 +10,13 @@ import (
 )
 
 const (
-	// retainedCount versions take 2 MiB, and about 15 minutes at 300 changes per second.
-	retainedCount = 1 << 18
-	hashSize      = 8
+	// A chain retains minRetainedCount versions, which take 2 MiB. With checkpoints it also retains those of retentionSeconds, up to
+	// maxRetainedCount: 64 MiB, or 15 minutes at 9,300 changes per second.
+	minRetainedCount, maxRetainedCount = 1 << 18, 1 << 23
+	retentionSeconds                   = 15 * 60
+	checkpointIntervalSeconds          = 60
+	maxCheckpointCount                 = retentionSeconds/checkpointIntervalSeconds + 2
+	hashSize                           = 8
 )
 
 // A Hash identifies a version together with every version before it. Two histories that reuse a
@@ -30,12 +34,49 @@ func (h Hash) String() string {
 // A Chain holds the hashes of the latest versions. It starts with the first version at feature level 2, so it does
 // not depend on when a replica was upgraded. A copy is immutable and may be read without a lock.
 type Chain struct {
-	version uint64
-	hashes  []Hash // Of consecutive versions up to version. Only appended to.
+	version     uint64
+	hashes      []Hash       // Of consecutive versions up to version. Only appended to.
+	checkpoints []Checkpoint // In version order. Only appended to.
+}
+
+// A Checkpoint is the time of a version.
+type Checkpoint struct {
+	Version     uint64
+	UnixSeconds int64
+}
+
+// Checkpoints returns a list that must not be modified.
+func (c Chain) Checkpoints() []Checkpoint { return c.checkpoints }
+
+// RecordTime must precede the Append of next.Version for the chain to retain hashes by their age. A step of the clock in either direction
+// counts as age, so it can reduce the chain to minRetainedCount.
+func (c *Chain) RecordTime(next Checkpoint) {
+	getAge := func(checkpoint Checkpoint) int64 { return next.UnixSeconds - checkpoint.UnixSeconds }
+	if count := len(c.checkpoints); count > 0 {
+		if age := getAge(c.checkpoints[count-1]); age < checkpointIntervalSeconds && age >= -retentionSeconds {
+			return
+		}
+	}
+	c.checkpoints = append(c.checkpoints, next)
+	// The first checkpoint is the last one that is older than the retention.
+	for len(c.checkpoints) > maxCheckpointCount || len(c.checkpoints) > 1 && max(getAge(c.checkpoints[1]), -getAge(c.checkpoints[1])) > retentionSeconds {
+		c.checkpoints = c.checkpoints[1:]
+	}
+}
+
+// Trim drops the hashes that the chain no longer retains.
+func (c *Chain) Trim() {
+	count := uint64(minRetainedCount)
+	if len(c.checkpoints) > 0 {
+		count = min(max(count, c.version+1-c.checkpoints[0].Version), maxRetainedCount)
+	}
+	c.hashes = c.hashes[max(0, len(c.hashes)-int(count)):]
 }
 
 // New returns a chain that ends at version and has no hash.
-func New(version uint64) Chain { return Chain{version: version} }
+func New(version uint64, checkpoints ...Checkpoint) Chain {
+	return Chain{version: version, checkpoints: checkpoints}
+}
 
 // Append adds version. input must start with the hash of the previous version. A gap in the versions discards the earlier hashes.
 func (c *Chain) Append(version uint64, input []byte) {
@@ -43,7 +84,7 @@ func (c *Chain) Append(version uint64, input []byte) {
 		c.hashes = nil
 	}
 	c.version, c.hashes = version, append(c.hashes, Hash(max(xxh3.Hash(input), 1)))
-	c.hashes = c.hashes[max(0, len(c.hashes)-retainedCount):]
+	c.Trim()
 }
 
 // Version returns the last version of the chain's history.
@@ -58,7 +99,9 @@ func (c Chain) GetHash(version uint64) Hash {
 }
 
 // IsExpired reports whether version is too old for its hash to be retained.
-func (c Chain) IsExpired(version uint64) bool { return version+retainedCount <= c.version }
+func (c Chain) IsExpired(version uint64) bool {
+	return version+uint64(max(len(c.hashes), minRetainedCount)) <= c.version
+}
 
 // GetLastHash returns the hash of Version.
 func (c Chain) GetLastHash() Hash { return c.GetHash(c.version) }
@@ -83,14 +126,14 @@ func Decode(version uint64, encoded []byte) (Chain, error) {
 	return chain, err
 }
 
-// LoadHashes adds the next part of the hashes of a chain that already has its final version.
+// LoadHashes adds the next part of the hashes of a chain that already has its final version. Trim must follow the last part.
 func (c *Chain) LoadHashes(encoded []byte) error {
 	if maxCount := c.version - uint64(len(c.hashes)); len(encoded)%hashSize != 0 || uint64(len(encoded)/hashSize) > maxCount {
 		return fmt.Errorf("version hashes have %d bytes, expected %d for each of at most %d versions", len(encoded), hashSize, maxCount)
 	}
+	c.hashes = slices.Grow(c.hashes, len(encoded)/hashSize)
 	for hash := range slices.Chunk(encoded, hashSize) {
 		c.hashes = append(c.hashes, Hash(binary.BigEndian.Uint64(hash)))
 	}
-	c.hashes = c.hashes[max(0, len(c.hashes)-retainedCount):]
 	return nil
 }

@@ -69,15 +69,27 @@ func (s *Set) UpdateMembers(changes []CountChange, version uint64, mergesInterva
 	}
 }
 
-// AddPorts applies the change of a binding. It must follow UpdateMembers.
-func (s *Set) AddPorts(change CountChange) {
+// AddPortCount is the part of AddPorts that does not index the host. It returns whether the host now has a port of the network.
+func (s *Set) AddPortCount(change CountChange) (isBound bool) {
 	member := s.getWritableSpan(change.NetworkID).FindMember(change.TargetID)
 	if member != nil {
 		member.PortCount += change.Increment
 	}
+	return member != nil && member.PortCount > 0
+}
+
+// SetBoundNetworkIDs completes all calls of AddPortCount for a host. It may run concurrently with those, and with UpdateMembers.
+func (s *Set) SetBoundNetworkIDs(hostID uint64, networkIDs []uint64) {
+	if len(networkIDs) > 0 {
+		s.networksByHost[hostID] = networkIDs
+	}
+}
+
+// AddPorts applies the change of a binding. It must follow UpdateMembers.
+func (s *Set) AddPorts(change CountChange) {
 	networkIDs := s.networksByHost[change.TargetID]
 	index, wasBound := slices.BinarySearch(networkIDs, change.NetworkID)
-	switch isBound := member != nil && member.PortCount > 0; {
+	switch isBound := s.AddPortCount(change); {
 	case isBound == wasBound:
 	case isBound:
 		s.networksByHost[change.TargetID] = slices.Insert(networkIDs, index, change.NetworkID)

@@ -32,9 +32,11 @@ type Metadata struct {
 	// The owner whose idempotency keys are checked for expiry next.
 	NextSweptKeyOwner uint64 `protobuf:"varint,7,opt,name=next_swept_key_owner,json=nextSweptKeyOwner,proto3" json:"next_swept_key_owner,omitempty"`
 	// From feature level 3.
-	Level1Tokens  []*Level1Token `protobuf:"bytes,8,rep,name=level1_tokens,json=level1Tokens,proto3" json:"level1_tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Level1Tokens []*Level1Token `protobuf:"bytes,8,rep,name=level1_tokens,json=level1Tokens,proto3" json:"level1_tokens,omitempty"`
+	// From feature level 4.
+	HashCheckpoints []*HashCheckpoint `protobuf:"bytes,9,rep,name=hash_checkpoints,json=hashCheckpoints,proto3" json:"hash_checkpoints,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -123,6 +125,66 @@ func (x *Metadata) GetLevel1Tokens() []*Level1Token {
 	return nil
 }
 
+func (x *Metadata) GetHashCheckpoints() []*HashCheckpoint {
+	if x != nil {
+		return x.HashCheckpoints
+	}
+	return nil
+}
+
+// A HashCheckpoint is the time of a version. The oldest one decides which version hashes are retained.
+type HashCheckpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	UnixSeconds   int64                  `protobuf:"varint,2,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashCheckpoint) Reset() {
+	*x = HashCheckpoint{}
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashCheckpoint) ProtoMessage() {}
+
+func (x *HashCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashCheckpoint.ProtoReflect.Descriptor instead.
+func (*HashCheckpoint) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HashCheckpoint) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *HashCheckpoint) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
+}
+
 // A token that may have idempotency keys of feature level 1.
 type Level1Token struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -134,7 +196,7 @@ type Level1Token struct {
 
 func (x *Level1Token) Reset() {
 	*x = Level1Token{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +208,7 @@ func (x *Level1Token) String() string {
 func (*Level1Token) ProtoMessage() {}
 
 func (x *Level1Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +221,7 @@ func (x *Level1Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level1Token.ProtoReflect.Descriptor instead.
 func (*Level1Token) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Level1Token) GetKeyNamespace() uint64 {
@@ -184,7 +246,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +258,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +271,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 type Restore struct {
@@ -223,7 +285,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +297,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +310,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Restore) GetBackupVersion() uint64 {
@@ -285,7 +347,7 @@ type SpanInterval struct {
 
 func (x *SpanInterval) Reset() {
 	*x = SpanInterval{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +359,7 @@ func (x *SpanInterval) String() string {
 func (*SpanInterval) ProtoMessage() {}
 
 func (x *SpanInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +372,7 @@ func (x *SpanInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanInterval.ProtoReflect.Descriptor instead.
 func (*SpanInterval) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SpanInterval) GetNetworkId() uint64 {
@@ -352,7 +414,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +426,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +439,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Departure) GetHostId() uint64 {
@@ -416,7 +478,7 @@ type KeyedResult struct {
 
 func (x *KeyedResult) Reset() {
 	*x = KeyedResult{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +490,7 @@ func (x *KeyedResult) String() string {
 func (*KeyedResult) ProtoMessage() {}
 
 func (x *KeyedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +503,7 @@ func (x *KeyedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedResult.ProtoReflect.Descriptor instead.
 func (*KeyedResult) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyedResult) GetOwner() uint64 {
@@ -527,7 +589,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +601,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +614,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rejection) GetCode() string {
@@ -604,7 +666,7 @@ type HistoryElement struct {
 
 func (x *HistoryElement) Reset() {
 	*x = HistoryElement{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +678,7 @@ func (x *HistoryElement) String() string {
 func (*HistoryElement) ProtoMessage() {}
 
 func (x *HistoryElement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +691,7 @@ func (x *HistoryElement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryElement.ProtoReflect.Descriptor instead.
 func (*HistoryElement) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryElement) GetElement() isHistoryElement_Element {
@@ -702,7 +764,7 @@ type HistoryHeader struct {
 
 func (x *HistoryHeader) Reset() {
 	*x = HistoryHeader{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +776,7 @@ func (x *HistoryHeader) String() string {
 func (*HistoryHeader) ProtoMessage() {}
 
 func (x *HistoryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +789,7 @@ func (x *HistoryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryHeader.ProtoReflect.Descriptor instead.
 func (*HistoryHeader) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryHeader) GetSymbols() []string {
@@ -765,7 +827,7 @@ type HistoryChunk struct {
 
 func (x *HistoryChunk) Reset() {
 	*x = HistoryChunk{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +839,7 @@ func (x *HistoryChunk) String() string {
 func (*HistoryChunk) ProtoMessage() {}
 
 func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +852,7 @@ func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryChunk.ProtoReflect.Descriptor instead.
 func (*HistoryChunk) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryChunk) GetFormat() uint32 {
@@ -834,7 +896,7 @@ type ArchivedFragment struct {
 
 func (x *ArchivedFragment) Reset() {
 	*x = ArchivedFragment{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +908,7 @@ func (x *ArchivedFragment) String() string {
 func (*ArchivedFragment) ProtoMessage() {}
 
 func (x *ArchivedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +921,7 @@ func (x *ArchivedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedFragment.ProtoReflect.Descriptor instead.
 func (*ArchivedFragment) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchivedFragment) GetOwner() uint64 {
@@ -893,7 +955,7 @@ type VersionHashes struct {
 
 func (x *VersionHashes) Reset() {
 	*x = VersionHashes{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +967,7 @@ func (x *VersionHashes) String() string {
 func (*VersionHashes) ProtoMessage() {}
 
 func (x *VersionHashes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +980,7 @@ func (x *VersionHashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionHashes.ProtoReflect.Descriptor instead.
 func (*VersionHashes) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VersionHashes) GetHashes() []byte {
@@ -940,7 +1002,7 @@ type ReservedIds struct {
 
 func (x *ReservedIds) Reset() {
 	*x = ReservedIds{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1014,7 @@ func (x *ReservedIds) String() string {
 func (*ReservedIds) ProtoMessage() {}
 
 func (x *ReservedIds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1027,7 @@ func (x *ReservedIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservedIds.ProtoReflect.Descriptor instead.
 func (*ReservedIds) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReservedIds) GetTenantId() uint64 {
@@ -993,7 +1055,7 @@ var File_internal_controller_intent_storedpb_snapshot_proto protoreflect.FileDes
 
 const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\"\xde\x02\n" +
+	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\"\xa8\x03\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12#\n" +
@@ -1002,7 +1064,11 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\x13last_level1_version\x18\x05 \x01(\x04R\x11lastLevel1Version\x12$\n" +
 	"\x0elast_level1_id\x18\x06 \x01(\x04R\flastLevel1Id\x12/\n" +
 	"\x14next_swept_key_owner\x18\a \x01(\x04R\x11nextSweptKeyOwner\x12?\n" +
-	"\rlevel1_tokens\x18\b \x03(\v2\x1a.fabric.stored.Level1TokenR\flevel1Tokens\"M\n" +
+	"\rlevel1_tokens\x18\b \x03(\v2\x1a.fabric.stored.Level1TokenR\flevel1Tokens\x12H\n" +
+	"\x10hash_checkpoints\x18\t \x03(\v2\x1d.fabric.stored.HashCheckpointR\x0fhashCheckpoints\"M\n" +
+	"\x0eHashCheckpoint\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
+	"\funix_seconds\x18\x02 \x01(\x03R\vunixSeconds\"M\n" +
 	"\vLevel1Token\x12#\n" +
 	"\rkey_namespace\x18\x01 \x01(\x04R\fkeyNamespace\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\x04R\atokenId\"\x05\n" +
@@ -1075,35 +1141,37 @@ func file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP() []byt
 	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescData
 }
 
-var file_internal_controller_intent_storedpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_controller_intent_storedpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_controller_intent_storedpb_snapshot_proto_goTypes = []any{
 	(*Metadata)(nil),         // 0: fabric.stored.Metadata
-	(*Level1Token)(nil),      // 1: fabric.stored.Level1Token
-	(*End)(nil),              // 2: fabric.stored.End
-	(*Restore)(nil),          // 3: fabric.stored.Restore
-	(*SpanInterval)(nil),     // 4: fabric.stored.SpanInterval
-	(*Departure)(nil),        // 5: fabric.stored.Departure
-	(*KeyedResult)(nil),      // 6: fabric.stored.KeyedResult
-	(*Rejection)(nil),        // 7: fabric.stored.Rejection
-	(*HistoryElement)(nil),   // 8: fabric.stored.HistoryElement
-	(*HistoryHeader)(nil),    // 9: fabric.stored.HistoryHeader
-	(*HistoryChunk)(nil),     // 10: fabric.stored.HistoryChunk
-	(*ArchivedFragment)(nil), // 11: fabric.stored.ArchivedFragment
-	(*VersionHashes)(nil),    // 12: fabric.stored.VersionHashes
-	(*ReservedIds)(nil),      // 13: fabric.stored.ReservedIds
+	(*HashCheckpoint)(nil),   // 1: fabric.stored.HashCheckpoint
+	(*Level1Token)(nil),      // 2: fabric.stored.Level1Token
+	(*End)(nil),              // 3: fabric.stored.End
+	(*Restore)(nil),          // 4: fabric.stored.Restore
+	(*SpanInterval)(nil),     // 5: fabric.stored.SpanInterval
+	(*Departure)(nil),        // 6: fabric.stored.Departure
+	(*KeyedResult)(nil),      // 7: fabric.stored.KeyedResult
+	(*Rejection)(nil),        // 8: fabric.stored.Rejection
+	(*HistoryElement)(nil),   // 9: fabric.stored.HistoryElement
+	(*HistoryHeader)(nil),    // 10: fabric.stored.HistoryHeader
+	(*HistoryChunk)(nil),     // 11: fabric.stored.HistoryChunk
+	(*ArchivedFragment)(nil), // 12: fabric.stored.ArchivedFragment
+	(*VersionHashes)(nil),    // 13: fabric.stored.VersionHashes
+	(*ReservedIds)(nil),      // 14: fabric.stored.ReservedIds
 }
 var file_internal_controller_intent_storedpb_snapshot_proto_depIdxs = []int32{
-	3,  // 0: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
-	1,  // 1: fabric.stored.Metadata.level1_tokens:type_name -> fabric.stored.Level1Token
-	7,  // 2: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
-	9,  // 3: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
-	10, // 4: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
-	11, // 5: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	4,  // 0: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
+	2,  // 1: fabric.stored.Metadata.level1_tokens:type_name -> fabric.stored.Level1Token
+	1,  // 2: fabric.stored.Metadata.hash_checkpoints:type_name -> fabric.stored.HashCheckpoint
+	8,  // 3: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
+	10, // 4: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
+	11, // 5: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
+	12, // 6: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_snapshot_proto_init() }
@@ -1111,7 +1179,7 @@ func file_internal_controller_intent_storedpb_snapshot_proto_init() {
 	if File_internal_controller_intent_storedpb_snapshot_proto != nil {
 		return
 	}
-	file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9].OneofWrappers = []any{
 		(*HistoryElement_Header)(nil),
 		(*HistoryElement_Chunk)(nil),
 		(*HistoryElement_Fragment)(nil),
@@ -1122,7 +1190,7 @@ func file_internal_controller_intent_storedpb_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_storedpb_snapshot_proto_rawDesc), len(file_internal_controller_intent_storedpb_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
