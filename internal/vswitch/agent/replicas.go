@@ -291,6 +291,22 @@ func (a *Agent) Reconnect() {
 	}
 }
 
+// describeCause tells an operator why next replaces the synchronized stream.
+func (s *replicaSet) describeCause(next *stream) string {
+	switch current := s.getSynchronizedStream(); {
+	case next.isRedirectTarget:
+		return "redirect"
+	case current == nil:
+		return "no_stream"
+	case current.isStale:
+		return "stale_replica"
+	case time.Now().Before(s.freshUntil):
+		return "stall_report"
+	default:
+		return "silent_replica"
+	}
+}
+
 // getSynchronizedStream returns a stream that has completed its resync, or nil.
 func (s *replicaSet) getSynchronizedStream() *stream {
 	return s.findStream(func(candidate *stream) bool { return candidate.isSynchronized })

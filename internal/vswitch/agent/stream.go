@@ -32,6 +32,7 @@ type stream struct {
 	answerTime   time.Time        // Of the last message, or of the last step before the first.
 	progressTime time.Time        // answerTime, or the later progress of a transfer.
 	replicaID    string           // Empty until the deferral or the Hello.
+	cause        string           // Why the switch has sent the Hello.
 	assembler    deltaAssembler
 	admissionState
 	isConnected      bool // The dial has succeeded.
@@ -140,6 +141,7 @@ func (a *Agent) sendHello(s *stream) error {
 	s.table = a.state.Table
 	hello := protocol.NewHello(s.table)
 	hello.CommitProof, hello.DigestMismatch = a.state.CommitProof, a.isRebuilt
+	s.cause = a.replicas.describeCause(s)
 	hello.PreviousAddress = a.replicas.synchronizedAddress
 	if s.renewal = a.helloRenewal; s.renewal != nil {
 		hello.CertificateRequest = s.renewal.request
@@ -280,7 +282,8 @@ func (a *Agent) handleDelta(s *stream, delta *protocol.Delta, isFresh bool) (*pr
 		s.isSynchronized, s.replica.lastFailure, a.replicas.synchronizedAddress = true, "", s.replica.address
 		a.replicas.recordResync(s)
 		a.counters[counterResyncs].Add(1)
-		a.config.Logger.Info("synchronized", "replica", s.replica.address, "version", delta.Version, "update_bytes", updateSize)
+		a.config.Logger.Info("synchronized", "replica", s.replica.address, "version", delta.Version, "update_bytes", updateSize,
+			"cause", s.cause)
 	}
 	return reply, nil
 }
