@@ -33,12 +33,15 @@ type CongestionGate struct {
 	IsCongested func(networkID uint64) bool
 
 	mutex        sync.Mutex
-	allowances   map[uint64]*allowance // By network id, for as long as it is congested.
+	allowances   map[allowanceKey]*rate.Limiter // For as long as the network is congested.
 	hasAllowance atomic.Bool
 }
 
-// An allowance has two limiters, so that a scale-out cannot use up that of the changes which may revoke traffic.
-type allowance struct{ growth, other *rate.Limiter }
+// A network has four allowances. A scale-out cannot use up that of the changes which may revoke traffic, nor a tenant those of operators.
+type allowanceKey struct {
+	networkID           uint64
+	isGrowth, isTrusted bool
+}
 
 // A NetworkWrite describes a transaction.
 type NetworkWrite struct {
@@ -46,6 +49,8 @@ type NetworkWrite struct {
 	OperationCount int
 	// IsGrowth means that it only adds or moves ports, or adds peerings.
 	IsGrowth bool
+	// IsTrusted means that an operator has sent it.
+	IsTrusted bool
 }
 
 // TryAdmit reports whether write may be committed now, and whether one of its networks is congested.
@@ -56,19 +61,16 @@ func (g *CongestionGate) TryAdmit(write NetworkWrite) (isAdmitted, isCongested b
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	maps.DeleteFunc(g.allowances, func(networkID uint64, _ *allowance) bool { return !g.IsCongested(networkID) })
+	maps.DeleteFunc(g.allowances, func(key allowanceKey, _ *rate.Limiter) bool { return !g.IsCongested(key.networkID) })
 	g.hasAllowance.Store(index >= 0 || len(g.allowances) > 0)
 	if index < 0 {
 		return true, false
 	}
-	allowed := g.allowances[write.NetworkIDs[index]]
-	if allowed == nil {
-		allowed = &allowance{rate.NewLimiter(congestionRate, congestionBurst), rate.NewLimiter(congestionRate, congestionBurst)}
-		collection.SetMapValue(&g.allowances, write.NetworkIDs[index], allowed)
-	}
-	limiter := allowed.other
-	if write.IsGrowth {
-		limiter = allowed.growth
+	key := allowanceKey{write.NetworkIDs[index], write.IsGrowth, write.IsTrusted}
+	limiter := g.allowances[key]
+	if limiter == nil {
+		limiter = rate.NewLimiter(congestionRate, congestionBurst)
+		collection.SetMapValue(&g.allowances, key, limiter)
 	}
 	return limiter.AllowN(time.Now(), min(write.OperationCount, congestionBurst)), true
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -43,4 +44,32 @@ func TestCongestedNetworkGetsOnlyItsAllowance(t *testing.T) {
 		require.NoError(t, gate.Wait(t.Context(), growth))
 		require.WithinRange(t, time.Now(), startTime.Add(time.Second), startTime.Add(time.Second+maxCongestionPollInterval))
 	})
+}
+
+// The tenant stays within the default limit of 500 transactions a second.
+func TestTenantCannotUseUpTheAllowanceOfOperators(t *testing.T) {
+	for _, isGrowth := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := CongestionGate{IsCongested: func(uint64) bool { return true }}
+			write := NetworkWrite{NetworkIDs: []uint64{1}, OperationCount: 1, IsGrowth: isGrowth}
+			var requests sync.WaitGroup
+			var delayedCount atomic.Int64
+			for index := range 1500 {
+				time.Sleep(2 * time.Millisecond)
+				requests.Go(func() { _ = gate.Wait(t.Context(), write) })
+				if index >= 1000 && index%10 == 0 {
+					requests.Go(func() {
+						time.Sleep(5 * time.Millisecond) // Between two tokens.
+						startTime, trusted := time.Now(), write
+						trusted.IsTrusted = true
+						if err := gate.Wait(t.Context(), trusted); err != nil || time.Since(startTime) > 0 {
+							delayedCount.Add(1)
+						}
+					})
+				}
+			}
+			requests.Wait()
+			require.Zero(t, delayedCount.Load())
+		})
+	}
 }

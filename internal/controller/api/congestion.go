@@ -20,7 +20,7 @@ func (r *request) describeNetworkWrite(state *intent.State, operations []client.
 		return admission.NetworkWrite{}
 	}
 	return admission.NetworkWrite{
-		NetworkIDs: state.ListWrittenNetworkIDs(r.actor, operations), OperationCount: len(operations),
+		NetworkIDs: state.ListWrittenNetworkIDs(r.actor, operations), OperationCount: len(operations), IsTrusted: !r.isFromTenant(),
 		IsGrowth: !slices.ContainsFunc(operations, func(operation client.Operation) bool { return !slices.Contains(growthOperations, operation.Type) }),
 	}
 }

@@ -17,7 +17,9 @@ func TestCongestionSeparatesGrowthFromWhatMayRevoke(t *testing.T) {
 		{Type: client.OperationTenantCreate, Tenant: "acme", Networks: []client.Network{{Name: "web", CIDR: "10.0.0.0/24"}}}, newPort,
 	}})
 	require.NoError(t, err)
-	networkIDs, r := []uint64{result.Change.Networks[0].NetworkID}, &request{actor: intent.SystemActor}
+	networkID := result.Change.Networks[0].NetworkID
+	networkIDs, operator := []uint64{networkID}, &request{actor: intent.SystemActor}
+	tenant := &request{actor: intent.Actor{Role: client.RoleTenant, TenantID: state.GetNetworkByID(networkID).TenantID, TenantName: "acme"}}
 	update := client.Operation{Type: client.OperationPortUpdate, Tenant: "acme", Name: "vm"}
 	deletion := client.Operation{Type: client.OperationPortDelete, Tenant: "acme", Name: "vm"}
 	for name, test := range map[string]struct {
@@ -29,6 +31,8 @@ func TestCongestionSeparatesGrowthFromWhatMayRevoke(t *testing.T) {
 		"mixed":      {[]client.Operation{deletion, newPort}, admission.NetworkWrite{NetworkIDs: networkIDs, OperationCount: 2}},
 		"revocation": {[]client.Operation{deletion}, admission.NetworkWrite{}},
 	} {
-		require.Equal(t, test.expected, r.describeNetworkWrite(state, test.operations), name)
+		require.Equal(t, test.expected, tenant.describeNetworkWrite(state, test.operations), name)
+		test.expected.IsTrusted = test.expected.OperationCount > 0
+		require.Equal(t, test.expected, operator.describeNetworkWrite(state, test.operations), name)
 	}
 }
