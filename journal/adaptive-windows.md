@@ -16,7 +16,7 @@ The classes also followed only a network's load. A tenant with 60 hosts and 100 
 | One queue by deadline, with one window | On paper. A wide change that becomes due blocks narrow ones for the rest of its pass. |
 | **Two windows that adapt, and classes by span** | Chosen. |
 
-An [earlier adaptive window](delta-scheduling.md) took jitter for queueing and collapsed. This one never falls below the former fixed size, and tolerates
+An [earlier adaptive window](delta-scheduling.md) took jitter for queueing and collapsed. This one never falls below about the former fixed size, and tolerates
 more delay the longer a delta has waited. The limit of 14,000 narrow deltas a second is gone: a third of the region needs 43,000.
 
 ## Simulation
@@ -96,3 +96,22 @@ raised the limit by 128 MiB in each round. A backlog that took longer than 750 m
 
 With a link of 400 MiB/s and 30 GB/s offered, `TestCongestionBoundsWhatPrecedesARevocation` keeps one pass over all hosts below 1.5 s, and the link over 90% busy.
 The duration is that long because a saturated machine needs half a second for a pass without any bytes, and delaying commits would not shorten that.
+
+**The links are not the only limit.** In `region-scale-out` at scale 1 on 32 cores (commit b56a64c), the replicas sent 830 MiB/s and saturated the machine.
+Other tenants then had a median of 3.4 s, half of it in the client's queue, and there was an election. The allowance for the rate is now withdrawn while narrow
+deltas wait 100 ms or the replica is 500 ms stale. That slows the growing network instead. Its effect has not been measured in a run.
+
+## Real switches
+
+At scale 0.5, with 1,000 real switches on 16 CPUs, for 10 s, without steal. The runs alternate; p50 / p99 in ms.
+
+| Workload | 0.3.0 | Commit 6ec893f |
+| --- | --- | --- |
+| `reference` | 2.48 / 5.2; 2.18 / 5.4 | 2.52 / 5.5; 2.09 / 4.3 |
+| `wide-network`: wide | 28 / 38 | 32 / 43 |
+| `wide-network`: others | 2.3 / 8.2 | 2.5 / 9.2 |
+| `sustained` | 22 / 88 | 27 / 95 |
+
+Three more pairs of `wide-network` on a busy machine were slower too. One cause is that a pass ends with the slowest of four windows. A model with 333 switches and
+log-normal round trips takes 34.5 ms with one window of 16, 36.4 with four of 4, and 31.1 with four of 5. The wide window's minimum is therefore 20. That has not been measured in a run.
+`sustained` saturates the switches, where the narrow window's tolerance of 4 ms adds to each change.
