@@ -44,7 +44,6 @@ func (e *engine) saveIncrement() {
 	}
 	previousIndex, header := a.chainIndex, e.newSnapshotHeader()
 	a.chainIndex, a.replaySize, a.isSavingIncrement = header.Index, replaySize{needsSnapshot: a.needsSnapshot}, true
-	e.update(e.requireWrite) // A restart uses an increment only up to the stored commit index.
 	e.workers.Go(func() {
 		size, fileSize, err := e.store.SaveIncrement(previousIndex, header, writeChanges)
 		if err != nil {
