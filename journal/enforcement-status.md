@@ -1,5 +1,7 @@
 # Enforcement status without Raft
 
+Since 0.4.0, [an index](pending-index.md) replaces the backlogs. The exchange and the floors are as described here.
+
 ## Problem
 
 At 300 changes/s the switches send several thousand acknowledgments a second. Through Raft they would

@@ -94,3 +94,18 @@ func testLaggingReplicaRefusesARevokedOperatorToken(t *testing.T) {
 	})
 	testutil.ExpectKnownBug(t, "revoked-operator-token-reads-status", localStatusCode != http.StatusOK)
 }
+
+func TestStatusCountsMoreHostsThanAPageHas(t *testing.T) {
+	t.Parallel()
+	const hostCount = 20_000 // The fixture has one more.
+	f := newFixture(t)
+	operations := make([]client.Operation, hostCount)
+	for index := range operations {
+		address := fmt.Sprint("127.1.0.1:", 1000+index)
+		operations[index] = client.Operation{Type: client.OperationHostCreate, Name: fmt.Sprint("added-", index), TunnelAddress: address}
+	}
+	f.commit(operations...)
+	status, err := f.Client.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, 1, status.PendingHostCount, "the pending host is the last by name")
+}
