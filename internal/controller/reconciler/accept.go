@@ -22,7 +22,7 @@ type connectionState struct {
 	accepted *acceptor.Connection
 	// previousAddress is that field of the Hello.
 	previousAddress string
-	// endTransfer follows the acknowledgment of a resync with chunks. It is nil before one, and may be called again.
+	// endTransfer follows the acknowledgment of the resync. It is nil before that, and may be called again.
 	endTransfer func()
 	helloTime   time.Time
 }

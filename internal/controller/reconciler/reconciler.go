@@ -27,7 +27,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"norvale.example/fabric/internal/controller/acceptor"
 	"norvale.example/fabric/internal/controller/enforcement"
@@ -119,7 +118,7 @@ type Reconciler struct {
 	startTime        time.Time // The origin of the times that are kept as offsets.
 	acceptor         *acceptor.Acceptor
 	planner          *resync.Planner
-	resyncTransfers  *semaphore.Weighted
+	resyncTransfers  resync.Budget
 	chunkPermits     chan struct{}
 	isIsolated       atomic.Bool
 	isClusterLagging atomic.Bool
@@ -145,7 +144,7 @@ func New(config Config) *Reconciler {
 		metrics:         newMetrics(config.Registerer),
 		startTime:       time.Now(),
 		planner:         resync.NewPlanner(),
-		resyncTransfers: semaphore.NewWeighted(maxResyncTransferSize),
+		resyncTransfers: resync.NewBudget(),
 		chunkPermits:    newChunkPermits(),
 		store:           logStore{logs: updatelog.Store{}, loads: loadTable{}, backlog: backlog{sizes: map[uint64]int{}}},
 		standbys:        map[uint64]*session{},

@@ -1,7 +1,6 @@
 package reconciler
 
 import (
-	"context"
 	"math"
 	"time"
 
@@ -10,14 +9,6 @@ import (
 	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
-)
-
-const (
-	// Resyncs with chunks start in order while maxResyncTransferSize bytes are in flight. Otherwise thousands would fill the
-	// kernel's buffers, advance in turns, and all end last.
-	maxResyncTransferSize = 256 << 20
-	// resyncTransferTimeout keeps switches on slow links from holding back the others for longer.
-	resyncTransferTimeout = 2 * time.Second
 )
 
 func sumDigests(segments []*flowtable.EntrySet) (sum flowtable.Digest) {
@@ -41,11 +32,12 @@ func (s *session) sendDifference(hello *protocol.Hello, target Target, logs []*u
 	if err != nil {
 		return err
 	}
-	if size := sumSizes(plan.Updates); size > protocol.ChunkSize {
-		s.accepted.Permit.Release()
-		if err := s.reserveTransfer(min(int64(size), maxResyncTransferSize)); err != nil {
-			return err
-		}
+	// Without an order, thousands of transfers would fill the kernel's buffers, advance in turns, and all end last.
+	s.lastChunkOffset.Store(math.MaxInt64) // The wait is no timeout of the switch.
+	s.endTransfer, err = s.reconciler.resyncTransfers.Reserve(s.ctx, sumSizes(plan.Updates), resyncStream{s})
+	s.lastChunkOffset.Store(int64(time.Since(s.reconciler.startTime)))
+	if err != nil {
+		return err
 	}
 	digest := sumDigests(target.Segments)
 	outgoing := &outgoingDelta{delta: protocol.Delta{
@@ -64,21 +56,6 @@ func (s *session) sendDifference(hello *protocol.Hello, target Target, logs []*u
 	s.isAwaitingAcknowledgment = true
 	s.shard.mutex.Unlock()
 	s.sendUpdates(outgoing, plan.Updates)
-	return nil
-}
-
-// reserveTransfer waits until size more bytes may be in flight. They count until the acknowledgment, or for resyncTransferTimeout.
-func (s *session) reserveTransfer(size int64) error {
-	budget, startTime := s.reconciler.resyncTransfers, s.reconciler.startTime
-	s.lastChunkOffset.Store(math.MaxInt64) // The wait is no timeout of the switch.
-	err := budget.Acquire(s.ctx, size)
-	s.lastChunkOffset.Store(int64(time.Since(startTime)))
-	if err != nil {
-		return context.Cause(s.ctx)
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, resyncTransferTimeout)
-	context.AfterFunc(ctx, func() { budget.Release(size) })
-	s.endTransfer = cancel
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/resync"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -17,7 +18,7 @@ func TestLargeResyncsTakeTurnsAndASilentSwitchLosesItsTurn(t *testing.T) {
 		version := f.putRules(1, 1, 5000)
 		size := int64(len(f.segments[1].EncodeAddition().Encoded))
 		budget := f.reconciler.resyncTransfers
-		require.True(t, budget.TryAcquire(maxResyncTransferSize))
+		require.True(t, budget.TryAcquire(resync.BudgetSize))
 		silent, waiting := f.newSwitch(1), f.newSwitch(2)
 		silent.Connect(f.address)
 		time.Sleep(2 * responseTimeout)
@@ -26,7 +27,7 @@ func TestLargeResyncsTakeTurnsAndASilentSwitchLosesItsTurn(t *testing.T) {
 
 		budget.Release(size)
 		waiting.Connect(f.address)
-		time.Sleep(resyncTransferTimeout / 2)
+		time.Sleep(resync.ReservationTimeout / 2)
 		require.EqualValues(t, 1, metricstest.ToFloat64(f.reconciler.metrics.resyncs))
 		f.waitForAppliedVersion(2, waiting.Synchronize(version).Version)
 		time.Sleep(time.Millisecond)

@@ -9,36 +9,23 @@ import (
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-// maxComparisonMemory bounds the total size of the segments that are being compared. A comparison takes memory in proportion to it.
-const maxComparisonMemory = 256 << 20
-
 // compareSegments plans segments by an exchange with the switch, and releases their claims.
 func (p *planning) compareSegments(ctx context.Context, segments []outdatedSegment) error {
 	if len(segments) == 0 {
 		return nil
 	}
-	var size int64
+	size := 0 // A comparison takes memory in proportion to its segment.
 	for _, segment := range segments {
-		size = min(size+int64(segment.log.Segment().Size()), maxComparisonMemory)
+		size += segment.log.Segment().Size()
 		if segment.claim != nil {
 			defer p.cache.releaseClaim(segment.installed, segment.claim)
 		}
 	}
-	isReserved := p.comparisonMemory.TryAcquire(size)
-	defer func() {
-		if isReserved {
-			p.comparisonMemory.Release(size)
-		}
-	}()
-	if !isReserved {
-		if err := p.stream.Suspend(func() error {
-			err := p.comparisonMemory.Acquire(ctx, size)
-			isReserved = err == nil
-			return err
-		}); err != nil {
-			return err
-		}
+	release, err := p.comparisons.Reserve(ctx, size, p.stream)
+	if err != nil {
+		return err
 	}
+	defer release()
 	if p.hello.AcceptsRangeRequests {
 		return p.compareRanges(segments)
 	}

@@ -7,14 +7,12 @@
 //   - A digest identifies content. It never counts as an acknowledged version.
 //   - A replica compares a large segment with one switch for each distinct digest, unless that switch is slow.
 //   - A switch that reports a digest mismatch gets nothing that another switch's answers have produced.
-//   - The comparisons in progress and the retained differences each take bounded memory.
+//   - The retained differences take bounded memory, and so do the comparisons that began within ReservationTimeout.
 package resync
 
 import (
 	"context"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -66,13 +64,13 @@ func (s Source) String() string {
 
 // A Planner plans the resyncs of one replica. It is safe for concurrent use.
 type Planner struct {
-	cache            differenceCache
-	comparisonMemory *semaphore.Weighted
+	cache       differenceCache
+	comparisons Budget
 }
 
 // NewPlanner returns a planner that has computed no difference.
 func NewPlanner() *Planner {
-	return &Planner{cache: newDifferenceCache(), comparisonMemory: semaphore.NewWeighted(maxComparisonMemory)}
+	return &Planner{cache: newDifferenceCache(), comparisons: NewBudget()}
 }
 
 // An outdatedSegment is installed with another digest than that of its target.

@@ -204,7 +204,8 @@ func TestSwitchesWithOneDigestShareOneComparisonAfterARestart(t *testing.T) {
 			group.Wait()
 			require.EqualValues(t, 1, comparisonCount.Load())
 			require.Empty(t, planner.cache.claims)
-			require.True(t, planner.comparisonMemory.TryAcquire(maxComparisonMemory))
+			synctest.Wait()
+			require.True(t, planner.comparisons.TryAcquire(BudgetSize))
 		})
 	}
 }
@@ -244,18 +245,27 @@ func TestWrongAnswersOfOneSwitchCostAnotherOneResync(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestComparisonsWaitForMemory(t *testing.T) {
+func TestSilentSwitchHoldsBackOnlyLargeComparisonsAndNotForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, planner := newNetwork(1, 1000), NewPlanner()
-		s := newFakeSwitch(n)
-		n.changePorts(nil, []uint64{5})
-		n.restartReplica()
-		require.True(t, planner.comparisonMemory.TryAcquire(maxComparisonMemory-100))
-		time.AfterFunc(time.Minute, func() { planner.comparisonMemory.Release(1 << 20) })
-		startTime := time.Now()
-		_, err := s.resync(t, planner, listLogs(n))
-		require.NoError(t, err)
-		require.Equal(t, time.Minute, time.Since(startTime))
+		planner, networks := NewPlanner(), []*network{newNetwork(1, 5000), newNetwork(2, 5), newNetwork(3, 5000)}
+		require.True(t, planner.comparisons.TryAcquire(int64(BudgetSize-networks[0].segment.Size())))
+		var group sync.WaitGroup
+		defer group.Wait()
+		for index, expected := range []time.Duration{time.Hour, 0, ReservationTimeout} {
+			s := newFakeSwitch(networks[index])
+			networks[index].changePorts(nil, []uint64{5})
+			networks[index].restartReplica()
+			logs, startTime := listLogs(networks[index]), time.Now()
+			if index == 0 {
+				s.roundTrip, s.err = expected, errors.New("timeout")
+			}
+			group.Go(func() {
+				_, err := s.resync(t, planner, logs)
+				assert.Equal(t, s.err, err)
+				assert.Equal(t, expected, time.Since(startTime))
+			})
+			synctest.Wait()
+		}
 	})
 }
 
