@@ -34,15 +34,13 @@ call for each field of each comparison.
 
 ## Cost
 
-`BenchmarkChange` of `make benchmark-compiler`, 30,000 changes a run, five alternating runs on a shared machine. It includes the compiler's work, which
-changed in the same period. The figures are medians in µs.
+`BenchmarkChange` of `make benchmark-compiler` against 3a5bb6d, on a busy machine: 95 alternating pairs of runs with 10,000 changes and two processors.
+It includes the compiler and the storage, which changed in the same period.
 
-| Case | 3a5bb6d | With descriptors |
+| Case | Median ratio of times | 95% interval, by bootstrap |
 | --- | --- | --- |
-| 10 ports | 12.0 | 13.6 |
-| 10,000 ports | 20.5 | 12.1 |
-| 5,000 rules | 11.6 | 12.3 |
-| Reference | 14.9 | 12.4 |
-| Spoke of 500 peers | 11.8 | 12.5 |
+| 10 ports | 1.02 | 0.97 to 1.09 |
+| 5,000 rules | 1.00 | 0.94 to 1.07 |
+| Spoke of 500 peers | 1.06 | 1.01 to 1.10 |
 
-The runs of one program vary by more than the differences between the small cases, so they do not exclude a loss of about 10%.
+So a small change may be a few percent slower. A profile of the spoke shows no single cause. With 10,000 ports, the median of five runs fell from 22.0 to 13.9 µs.
