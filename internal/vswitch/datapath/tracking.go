@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"cmp"
 	"errors"
 
 	"norvale.example/fabric/internal/platform/daemon"
@@ -61,22 +62,31 @@ func (w *worker) trackFrame(f *frame, result *flowcache.Result) {
 	case result.Drop != flowtable.DropNone && f.header.IsICMPError():
 		saved := *result // The next lookup may evict the entry.
 		w.applyVerdict(f, &saved, w.evaluateICMPError(f))
+	case f.header.Protocol == packet.ProtocolTCP && f.direction == packet.DirectionReply:
+		w.trackTunneledReset(f, result)
 	default:
 		verdict := w.trackConnection(f, result)
 		if verdict == conntrack.Allowed && w.trackedPacket.IsInWindow {
 			w.sendRun.startRun(f, result)
 		} else if verdict == conntrack.Denied && w.isResetOfUnknownConnection(f, result) {
-			verdict = conntrack.AllowedAsReply
+			verdict, f.direction = conntrack.AllowedAsReply, packet.DirectionReply
 		}
 		w.applyVerdict(f, result, verdict)
 	}
 }
 
 // isResetOfUnknownConnection reports whether f, which trackConnection has just denied, may answer a connection that this host has lost,
-// as in a reboot. Such a reset is only tunneled. The initiator's host delivers it if it is a valid reply by its own entry and rules.
+// as in a reboot. Such a reset is only tunneled, for trackTunneledReset. It must have no data, because release 0.3.0 lacks that check.
 func (w *worker) isResetOfUnknownConnection(f *frame, result *flowcache.Result) bool {
 	return f.header.TCPFlags&(packet.FlagRST|packet.FlagSYN) == packet.FlagRST && w.trackedPacket.RecordHint == 0 &&
-		result.IsReverseAllowed && result.IsOnlyTunneled()
+		w.trackedPacket.TCP.PayloadLength == 0 && result.IsReverseAllowed && result.IsOnlyTunneled()
+}
+
+// trackTunneledReset passes f only as a valid reply. The sender's table denies its direction, which this host's may still allow.
+func (w *worker) trackTunneledReset(f *frame, result *flowcache.Result) {
+	denied := *result
+	denied.Drop = cmp.Or(result.Drop, flowtable.DropIngressDenied)
+	w.applyVerdict(f, &denied, w.trackConnection(f, &denied))
 }
 
 // trackConnection combines the stateless verdicts with connection state.

@@ -279,6 +279,19 @@ func TestResetOfHostWithoutEntryIsEvaluatedByTheInitiatorsHost(t *testing.T) {
 	require.False(t, revoked.sendSegment(f.server, reset, 0), "only the sender's host knows of it")
 }
 
+func TestResetWithoutEntryIsNotDeliveredByARuleThatOnlyItsSenderHasRevoked(t *testing.T) {
+	f := startFixture(t)
+	f.putEntries(serviceRule.Encode(), newSourceRule(f.server).Encode())
+	open, unknown := f.openTCP(1000), &tcpConnection{fixture: f, clientPort: 1001}
+	f.hosts[1].connections.RemoveEntries(0, func(*conntrack.Key) bool { return true })
+	f.hosts[1].deleteEntry(newSourceRule(f.server).Encode())
+	reset := layers.TCP{RST: true}
+	require.False(t, unknown.sendSegment(f.server, reset, 0))
+	require.False(t, unknown.sendSegment(f.server, reset, 1000))
+	require.EqualValues(t, 1, f.hosts[1].GetStatistics().Drops["ingress_denied"], "a reset with data leaves no host without an entry")
+	require.True(t, open.sendSegment(f.server, reset, 0))
+}
+
 func TestResetDuringMigrationClosesOnBothHosts(t *testing.T) {
 	f := startFixture(t)
 	f.putEntries(serviceRule.Encode())

@@ -31,6 +31,7 @@ const (
 )
 
 // A Direction is what the sender's connection table knows about a packet of another protocol than TCP.
+// A TCP segment has DirectionReply only if it is a reset that the sender's table denies and that has no entry there.
 type Direction uint8
 
 // The directions. Any other value means DirectionUnknown.
