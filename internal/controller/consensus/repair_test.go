@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -119,8 +120,10 @@ func testRepairEndsAtAStorageError(t *testing.T) {
 	c.commitCommands(2, 2)
 	c.waitForConvergence()
 	node := c.newDamagedNode(2, c.peers.GetAddress(0), c.peers.GetAddress(1))
+	// A fetch from the second source would succeed.
+	failFirstFetch := sync.OnceFunc(func() { testutil.RedirectDescriptors(t, c.waitForStagedFile(0), "/dev/full") })
 	node.config.DiskHook = func(DiskOperation) error {
-		testutil.RedirectDescriptors(t, c.waitForStagedFile(0), "/dev/full")
+		failFirstFetch()
 		return nil
 	}
 	require.ErrorIs(t, node.repairState(t.Context()), raftstore.ErrStorage)
