@@ -34,7 +34,7 @@ which the switch is about to need anyway. So the replica queues and defers while
 ## Cold start, step by step
 
 `region-cold-start --scale 0.5 --change-rate 1000`: 15,000 hosts, of which 40 are real, with the replicas on 16 CPUs of a busy machine. The steady load alone
-took 12 of those CPUs, so the catch-up times of these runs are no result. One run each, with at most 0.1% steal.
+took 12 of those CPUs, so the catch-up times of these runs are no result. One run each, with at most 0.1% steal. The builds also differ by other work on the controller.
 
 | Build | Until the first write | Handshakes | Resyncs |
 | --- | --- | --- | --- |
@@ -46,6 +46,14 @@ took 12 of those CPUs, so the catch-up times of these runs are no result. One ru
   was current first took all switches, and then gave two thirds back.
 - With only a limit on processors, the replicas' queues were mostly empty. The switches were the bottleneck, so no priority had any effect.
 - A status for each waiting connection and second, with its checks, took a tenth of the replicas' CPU time. Each connection now gets one.
+
+At 100 changes a second, which leaves the CPUs to the storm, the hosts without a table were last. About 1,100 transfers of 2 MB advanced in turns and all ended together,
+and their stalls made switches ask other replicas. Large resyncs now start in order. Between these two builds nothing else changed, but the machine's other load did.
+
+| Large resyncs | First to last resync | Hosts over the 5 s bound | Handshakes for each host |
+| --- | --- | --- | --- |
+| All at once | 6.0 s | 954 | 2.00, at most 4 |
+| In order, 256 MiB at a time | 3.7 s | 0 | 2.08, at most 4 |
 
 ## A cheaper handshake
 
@@ -70,6 +78,13 @@ Three versions were wrong, and a test or a run showed each:
 3. On a machine with half the needed CPU time, `region` collapsed without any fault: 81,133 resyncs and 101,975 handshakes in 30 s, and 30,491 redirects by one replica.
    A lagging replica's streams were unresponsive and did not count, so it looked empty. And the replicas lagged in turns, so switches
    chased the one that was current.
+
+`region --scale 0.25 --change-rate 2500` on four CPUs reproduces that, with 7,490 emulated hosts. The two builds ran side by side, and also differ by other work.
+
+| Build | p50 / p99, ms | Resyncs | Handshakes |
+| --- | --- | --- | --- |
+| Before | 28,221 / 40,440 | 7,892 | 8,963 |
+| Replicas report their lag | 1,300 / 3,823 | 2,013 | 2,164 |
 
 Replicas now report their lag to each other. A backoff on the switch was the alternative. It would have needed 10 s or more to matter at 30,000 hosts,
 and a switch on the only lagging replica would have waited that long. The replica knows which case it is in.

@@ -197,6 +197,33 @@ func TestRedirectCostsOneHandshakeAndIsNotRepeatedSoon(t *testing.T) {
 	}
 }
 
+func TestRedirectUsesAStandbyThatIsStillConnecting(t *testing.T) {
+	runWithReplicas(t, true, func(t *testing.T, h *harness) {
+		h.startAgent(t)
+		h.dialDelay = 20 * replicaTick
+		for h.dialCount < 2 {
+			h.advanceClock(replicaTick)
+		}
+		expected := h.agent.replicas.standby.replica.address
+		h.injectMessage(&protocol.ReplicaMessage{PreferredAddress: expected})
+		h.requireStandbyAfter(t, time.Second)
+		require.Equal(t, expected, h.streams[0].address)
+		require.Equal(t, 3, h.dialCount)
+	})
+}
+
+func TestSwitchThatNeededTwoHandshakesToStartIgnoresARedirect(t *testing.T) {
+	runWithReplicas(t, true, func(t *testing.T, h *harness) {
+		h.helloDelay = hedgeDelay + 10*replicaTick
+		h.startAgent(t)
+		h.advanceClock(hedgeDelay + 20*replicaTick)
+		require.Len(t, h.hellos, 2)
+		h.injectMessage(&protocol.ReplicaMessage{PreferredAddress: h.listOthers()[0]})
+		h.advanceClock(10 * time.Second)
+		require.Equal(t, 3, h.handshakeCount)
+	})
+}
+
 func TestDeltasOfALaggingReplicaDoNotOutdateTheHelloToACurrentOne(t *testing.T) {
 	runWithAdmission(t, func(t *testing.T, h *harness) {
 		lagging, digest := h.streams[0], h.source.Entries.Digest()

@@ -25,6 +25,8 @@ type redirectState struct {
 	redirect *stream
 	// moveTime is when a redirect opened the synchronized stream, or zero.
 	moveTime time.Time
+	// duplicateTime is when a handshake last turned out to be unnecessary. The move is then left to another switch too.
+	duplicateTime time.Time
 }
 
 // isIdleConnection reports whether current is the standby or the redirect, which are not the streams of their replicas.
@@ -48,14 +50,19 @@ func (s *replicaSet) closeRedirect() {
 // The caller holds the mutex.
 func (a *Agent) openRedirect(ctx context.Context, target *replica) {
 	replicas := &a.replicas
-	if target.stream != nil || replicas.redirect != nil || time.Since(replicas.moveTime) < minMoveInterval {
+	if target.stream != nil || replicas.redirect != nil || time.Since(getLaterTime(replicas.moveTime, replicas.duplicateTime)) < minMoveInterval {
 		return
 	}
-	opened := replicas.takeStandby(target)
-	if opened != nil && opened.acceptsRequest {
+	var opened *stream
+	if standby := replicas.standby; standby != nil && standby.replica == target {
+		opened, replicas.standby = standby, nil
+	}
+	switch {
+	case opened != nil && !opened.isStandbyReady: // Its confirmation is yet to come.
+	case opened != nil && opened.acceptsRequest:
 		request := &protocol.SwitchMessage{AdmissionRequest: a.buildRequest(opened, false)}
 		a.goroutines.Go(func() { _ = opened.sendMessage(request) }) // A write error reaches the stream's reader too.
-	} else {
+	default:
 		if opened != nil {
 			opened.cancel(nil)
 		}

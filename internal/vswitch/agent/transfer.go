@@ -49,5 +49,8 @@ func (s *replicaSet) closeReplacedStream(replaced *stream) {
 	if replaced.hasMessage && !replaced.isStale && replaced.pollTransfer() {
 		s.extendedHedgeDelay = min(2*max(s.extendedHedgeDelay, transferHedgeDelay), maxTransferHedgeDelay)
 	}
+	if replaced.isConnected && !replaced.isWaiting && !replaced.isSynchronized {
+		s.duplicateTime = time.Now()
+	}
 	s.closeStream(replaced, errReplaced)
 }
