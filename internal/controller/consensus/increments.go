@@ -31,7 +31,7 @@ func (c *incrementChain) startChain(snapshotIndex, index uint64, size int64) {
 // limitChain makes the next snapshot due when a restart would read about as much after the snapshot as in it. So the bytes that a
 // replica writes for each change do not grow with the state. The jitter keeps the replicas from writing theirs at the same time.
 func (c *incrementChain) limitChain(snapshotSize int64) {
-	c.maxChainSize.Store(snapshotSize - rand.Int64N(snapshotSize/4+1))
+	c.maxChainSize.Store(snapshotSize + rand.Int64N(snapshotSize/4+1))
 }
 
 // saveIncrement stores the changes since chainIndex in the background, and resets replaySize. It breaks the chain if the state machine has

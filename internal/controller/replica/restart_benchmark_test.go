@@ -93,13 +93,13 @@ func (r *restartedReplica) commitCommand(command intent.Command) any {
 	return result
 }
 
-// BenchmarkRestart commits the changes of the lab's region profile, and restarts the replica after every 24 s of them. An iteration is one
-// restart. Run it with -benchtime 8x -cpu 8 -region-scale 1.
+// BenchmarkRestart commits the changes of the lab's region profile, and restarts the replica after every 24 s of them. At full scale the restarts
+// cover one interval between snapshots. Run it with -benchtime 1x -cpu 8 -region-scale 1.
 func BenchmarkRestart(b *testing.B) {
-	const restartInterval, batchLength, batchesPerPrune = 24 * time.Second, 50, 500
+	const restartCount, restartInterval, batchLength, batchesPerPrune = 6, 24 * time.Second, 50, 500
 	daemon.RequestHugePages()
 	daemon.StabilizeHeapGoal()
-	generated, err := profile.Generate("region", profile.Options{Scale: *regionScale, Seed: 1, Duration: time.Duration(b.N) * restartInterval})
+	generated, err := profile.Generate("region", profile.Options{Scale: *regionScale, Seed: 1, Duration: restartCount * restartInterval})
 	require.NoError(b, err)
 	m := newOfflineStateMachine(b)
 	m.state.RandomizeIDs(1 << 47)
@@ -109,7 +109,7 @@ func BenchmarkRestart(b *testing.B) {
 	r.startReplica()
 	batch := intent.Batch{SessionID: r.commitCommand(intent.Command{SessionNonce: "nonce"}).(string)}
 	var durations []time.Duration
-	for interval := range slices.Chunk(changes, (len(changes)+b.N-1)/b.N) {
+	for interval := range slices.Chunk(changes, (len(changes)+restartCount-1)/restartCount) {
 		for events := range slices.Chunk(interval, batchLength) {
 			batch.Sequence, batch.Transactions = batch.Sequence+1, nil
 			for index := range events {
