@@ -37,3 +37,15 @@ All but 100 hosts are emulated. The machine is a 32-core AMD EPYC VM that ran no
 | `region-cold-start --scale 0.5`, 30 s: 15,000 hosts | **Reproduced, and worse under load.** p50 22 s. 5 elections, 200,522 handshakes (13 a host, at most 25), 85,788 resyncs, exhausted descriptors. Catch-up p50 9.3 s, at most 19 s. `/metrics` took up to 39 s. Steal 1.3%. | p50 23 ms. 2 elections, 29,664 handshakes (at most 6). Catch-up p50 1.4 s, at most 9.3 s, so it **still failed**. `/metrics` 0.23 s. Steal 2.5%. |
 | `wide-network --scale 5`, 20 s: 50,000 ports on 10,000 hosts | **No collapse** with 32 idle cores. p50 116 ms and p99 753 ms, and 1,048 responses with status 429. Steal 0.2%. | p50 8.7 ms and p99 117 ms, none refused. Steal 0.6%. |
 | The same for 30 s, on 16 cores that other work also used (load average 84), with 500,000 packets/s offered, seed 1 | **Reproduced.** p50 82 s. 17,620 of 45,028 changes failed, with 143,005 handshakes and no fault of a replica. It had not recovered a minute after the load. | Not run. |
+| `region-scale-out --scale 0.1`, seed 22, 200 real hosts: on 3,000 hosts, a network grows by 100 ports a second | **Reproduced.** Its changes had a p50 of 21 s and took up to 29 s, with 68,619 refused attempts. Small tenants' p99 stayed at 17 ms. Steal 0.1%. | See [the region](region.md). |
+| `region-zone-loss --scale 0.25 --change-rate 5000`, 170 s, on the 16 shared cores, seed 1, 60 real hosts, 10,000 packets/s: a zone is down for longer than the history | **Reproduced.** Before the zone returned, p99 was 175 ms for small spans. Then `/metrics` took up to 19 s, `/v1/hosts` 15 s, and changes up to 9.8 s. The scan was not isolated from the return of 2,500 hosts. | See [the region](region.md). |
+
+Not run: `silent-failure --scale 5`, which is a smaller form of the first row, and the burst of 10,000 `port_create` in a network on 10,000 hosts.
+
+## What this shows
+
+- `wide-network` does not collapse by its size. It collapses when the replicas lack CPU time for 1.3 s, which the VMs' steal and the shared cores both caused.
+  A run on an idle machine therefore proves little about overload.
+- A collapse on the shared cores is evidence of the mechanism, and no measurement of its threshold.
+- The lab itself survived 143,005 handshakes and 17,620 failed changes, but an aborted run lost its CPU times. It now records them.
+- The first attempt at these runs used a lab that already had the new agent. A diff of the agent against 3a5bb6d showed that before any figure was taken.
