@@ -62,6 +62,9 @@ func (e *engine) excludeDivergedPeer(name string) {
 	}
 	e.divergedPeers[name] = true
 	delete(e.checkedPeers, name)
+	if e.applied.Index < e.recoveredChangeIndex { // e.members is outdated. The peer is unchecked, so it is called again.
+		return
+	}
 	voters := e.members.ListVoters()
 	diverged := slices.DeleteFunc(slices.Clone(voters), func(voter Member) bool { return !e.divergedPeers[voter.Name] })
 	if 2*len(diverged) > len(voters) {
