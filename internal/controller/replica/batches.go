@@ -37,7 +37,7 @@ func (r *Replica) CommitBatch(ctx context.Context, command intent.Command) ([]in
 
 // commitEntry returns the result of intent.State.ApplyEntry once a majority has stored command and this replica has applied it.
 func commitEntry[Result any](ctx context.Context, r *Replica, command *intent.Command) (zero Result, err error) {
-	if err := r.waitForRaise(ctx); err != nil {
+	if err := r.waitForRaiseOrRefuse(ctx); err != nil {
 		return zero, err
 	}
 	return proposeEntry[Result](ctx, r, command)

@@ -16,6 +16,8 @@ const (
 	raiseCheckInterval   = 100 * time.Millisecond
 	raiseTimeout         = 40 * time.Second
 	raiseWarningInterval = 10 * time.Second
+	// maxWriteDelay is below the attempt timeout of a client, which would otherwise report an unknown outcome instead of errReplayOnly.
+	maxWriteDelay = time.Second
 )
 
 var errReplayOnly = fmt.Errorf("%w: the data of an earlier release is raised to feature level %d once every replica runs this release: "+
@@ -49,6 +51,16 @@ func (r *Replica) waitForRaise(ctx context.Context) error {
 			return errReplayOnly
 		}
 	}
+}
+
+// waitForRaiseOrRefuse is waitForRaise for a write.
+func (r *Replica) waitForRaiseOrRefuse(ctx context.Context) error {
+	if r.getLocalFeatureLevel() >= intent.MinFeatureLevel {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWriteDelay)
+	defer cancel()
+	return r.waitForRaise(ctx)
 }
 
 // raiseReplayOnlyState makes the leader raise the data of an earlier release to intent.MinFeatureLevel, once every replica runs this one.

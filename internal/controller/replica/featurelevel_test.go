@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,9 +74,10 @@ func TestEarlierLevelIsOnlyReplayedUntilEveryReplicaIsUpgraded(t *testing.T) {
 			c := startUnfinishedUpgrade(t, buildStateAtLevel(t, level, listTopology()))
 			s := c.newSwitch("h0")
 			s.Connect(c.members[1].SwitchAddress)
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), testutil.Timeout)
 			defer cancel()
 			_, err := c.replicas[1].Commit(ctx, intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{newAllowRule("blue", "r")}})
+			require.NoError(t, ctx.Err(), "a client abandons its attempt before the request's deadline")
 			require.ErrorIs(t, err, consensus.ErrRefused)
 			require.ErrorContains(t, err, "once every replica runs this release")
 			require.EqualValues(t, 1, c.replicas[1].Version())
