@@ -21,13 +21,18 @@ import (
 	"norvale.example/fabric/internal/wire/pki"
 )
 
+// An offlineSource is always current. No switch connects to it.
+type offlineSource struct{ reconciler.Source }
+
+func (offlineSource) GetConfirmedTime() time.Time { return time.Now() }
+
 // newOfflineStateMachine returns the state machine of a replica that has no peers, switches or log.
 func newOfflineStateMachine(b *testing.B) stateMachine {
 	authority, err := pki.NewAuthority()
 	require.NoError(b, err)
 	r := &Replica{commitProofs: newCommitProofCodec(authority), state: intent.NewState(), versionChanged: make(chan struct{})}
 	r.compiler, r.tracker, r.machines = compiler.New(r.state), enforcement.NewTracker(nil, nil), newMachineMonitor(r)
-	r.reconciler = reconciler.New(reconciler.Config{Tracker: r.tracker, TLS: new(tls.Config)})
+	r.reconciler = reconciler.New(reconciler.Config{Source: offlineSource{}, Tracker: r.tracker, TLS: new(tls.Config)})
 	r.agreement = new(agreement.Monitor)
 	r.publisher = publisher{r}
 	return stateMachine{r}
