@@ -36,6 +36,7 @@ type commandList struct {
 	isSnapshotEndless    atomic.Bool
 	isSnapshotFailing    atomic.Bool
 	isIncrementMalformed atomic.Bool
+	lacksIncrements      atomic.Bool
 	capturedCount        int // The commands before the next increment.
 	appliedCount         atomic.Int64
 }
@@ -77,6 +78,9 @@ func (l *commandList) Snapshot() func(io.Writer) error {
 func (l *commandList) CaptureIncrement() func(io.Writer) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.lacksIncrements.Load() {
+		return nil
+	}
 	var added any = l.commands[l.capturedCount:]
 	if l.capturedCount = len(l.commands); l.isIncrementMalformed.Load() {
 		added = "malformed"

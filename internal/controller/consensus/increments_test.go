@@ -104,3 +104,13 @@ func TestBytesOfSnapshotsAreInProportionToTheLog(t *testing.T) {
 		require.Less(t, metrictest.ToFloat64(fullBytes)-previousSize, float64(4*commandCount*commandSize))
 	})
 }
+
+func TestEntryWithManyTransactionsIsNotReplayed(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		c := startClusterWithIncrements(t)
+		_, err := c.getReplica(0).Propose(t.Context(), []byte(strings.Repeat("command-", testIncrementCount)))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.Zero(t, c.countReplayedCommands(0, func([]string) {}))
+	})
+}

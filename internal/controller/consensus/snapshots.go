@@ -66,6 +66,9 @@ func (e *engine) saveSnapshotIfDue() {
 	if !isDue && !isRetry || a.isSavingSnapshot {
 		if a.isChainIntact && a.transactionCount >= e.node.config.incrementTransactionCount {
 			e.saveIncrement()
+			if !a.isChainIntact { // The state machine has no increment, so a snapshot may be due after all.
+				e.saveSnapshotIfDue()
+			}
 		}
 		return
 	}

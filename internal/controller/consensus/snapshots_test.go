@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -26,9 +27,12 @@ func testEntryWithManyTransactionsCausesSnapshot(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	c := startCluster(t, 1, Config{})
 	replica := c.getReplica(0)
+	replica.list.lacksIncrements.Store(true) // As below feature level 4.
 	registry.MustRegister(replica.metrics.snapshotDuration)
 	// The second command arrives in the pause after the first snapshot, and no entry follows it.
-	for previousCount := range uint64(2) {
+	// The third arrives after a pause.
+	for previousCount := range uint64(3) {
+		time.Sleep(time.Duration(previousCount/2) * time.Second)
 		c.retryRequest("a large command commits", func(ctx context.Context) error {
 			_, err := replica.Propose(ctx, command)
 			return err
