@@ -57,3 +57,44 @@ compiling, and compiling once afterwards, is the next step.
 
 In that run's busy phase, with saturated switches, a response took 129 / 320 ms (p50 / p99) while any replica wrote a snapshot, and 122 / 267
 otherwise.
+
+## The region's size
+
+With 1.2 million ports, three replicas on 32 cores needed 16 to 19 s for the first write. The bound is 10 s, and the target 3 s.
+
+A load alone took 25 s of CPU time and 7.0 s on 8 processors: 40% decoding and indexing, 22% in 14 garbage collections, 15% compiling. The file was read,
+and 2 million elements were loaded, on one goroutine before the shards started, and the spans and hosts were indexed serially afterwards. Up to 30,000
+transactions followed, at 39 µs each.
+
+The limit: reading 295 MB takes 0.1 s, and a state of 1.8 GiB needs about 0.5 s of CPU time for zeroed pages. At 0.3 µs for each of 16 million objects, 8 processors need 0.7 s.
+
+One run each, `GOMAXPROCS=8`, on 16 CPUs of a busy machine without steal. The last three rows are within each other's noise, which was about 30%.
+
+| Step, cumulatively | Wall time, s | CPU time, s | Allocated, MiB |
+| --- | --- | --- | --- |
+| Before | 7.0 | 25.5 | 4,926 |
+| Blocks decoded in place and in parallel, 32 shards, reused messages, no update encoded for a compiled segment | 4.0 | 20.5 | 3,603 |
+| No collection during the load | 4.0 | 18.7 | 3,603 |
+| The daemon's huge pages, for 768 MiB | 3.5 | 16.2 | 3,603 |
+| For 8 GiB; with 80 increments | 4.9; 3.4 | 20.0; 14.4 | 3,603; 4,052 |
+
+[Increments](snapshot-increments.md) cut the replay to 5,000 transactions: 0.1 to 0.2 s instead of up to 1.2.
+
+`BenchmarkRestart` times one replica from its start until its first write, six times in a run. The machine was busy throughout.
+
+| Conditions | Before, s | After, s |
+| --- | --- | --- |
+| Both at once, at a load average of about 110 on 32 cores | 7.8 to 14.9 | 5.8 to 8.0 |
+| At a load average of 40 to 70 | | 3.3 to 5.7 |
+| Alone on 8 CPUs | 6.2 to 8.5 | |
+
+
+- **Segments are not compiled on first use.** Compiling is a fifth of the CPU time, about 0.4 s. After a restart of all replicas every switch asks for its digests at once, so
+  that work would only move under the state's read lock, where it delays the applier. A change would also need the segment as it was before. This was not built.
+- Resuming collections at the usual percentage would leave the heap far above its goal, so that every allocation assists. The first goal is 1.25 times the heap.
+- A ballast was rejected as a way to defer collections: a large allocation that overlaps freed pages is zeroed, and so becomes resident.
+
+**What stands in the way** is the number of objects: 36 million allocations, and a B-tree insertion for each index of each record. No function has over 7% of the profile.
+[Packed records](record-storage.md) would load as bytes. At 13 to 17 s of CPU time, 8 processors need about 2 s. Two serial steps add the rest. In a load of 4.8 s on a
+busy machine, the file was read after 0.2 s, the networks were loaded after 1.4, the ports after 2.3, the rules after 3.2, the spans after 3.7, and the segments after 4.7.
+Compiling while the spans are counted would save about a tenth.

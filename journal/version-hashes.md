@@ -26,3 +26,9 @@ all three and leave nothing to back up. They refuse requests instead.
 Their evidence made the rolled-back voter discard its log, and neither history had a quorum. The first fix compared the
 ranges of terms, and failed its test: both histories had elected leaders of the same term. Evidence now names the last committed
 command by its proposer's nonce and sequence number, and diverged peers exchange no Raft message.
+
+## Retention by time
+
+262,144 hashes last 52 s at 5,000 changes/s, and an older commit proof goes unchecked. Raising the count to 4.5 million would add 36 MB that do not compress to every
+old cluster's snapshots and backups. From level 4 the chain instead records the time of one version a minute, and keeps the hashes since the last such version that is
+over 15 minutes old. A clock step counts as age, so the worst case is the former count. The cap of 8,388,608 is 64 MiB.
