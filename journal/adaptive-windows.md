@@ -98,8 +98,17 @@ With a link of 400 MiB/s and 30 GB/s offered, `TestCongestionBoundsWhatPrecedesA
 The duration is that long because a saturated machine needs half a second for a pass without any bytes, and delaying commits would not shorten that.
 
 **The links are not the only limit.** In `region-scale-out` at scale 1 on 32 cores (commit b56a64c), the replicas sent 830 MiB/s and saturated the machine.
-Other tenants then had a median of 3.4 s, half of it in the client's queue, and there was an election. The allowance for the rate is now withdrawn while narrow
-deltas wait 100 ms or the replica is 500 ms stale. That slows the growing network instead. Its effect has not been measured in a run.
+Other tenants then had a median of 3.4 s, half of it in the client's queue, and there was an election.
+
+**A failed attempt** (commit 0c51be4) withdrew the allowance for the rate while narrow deltas waited 100 ms or the replica was 500 ms stale. It also had a wide window of 20.
+`region-scale-out` at scale 0.5 for 14 s, on 16 CPUs that other work also used, with 20 real switches and at most 0.3% steal. One run each; p50 / p99 in ms:
+
+| Variant | New ports | Other tenants | Changes above 2 s | MiB/s to the switches |
+| --- | --- | --- | --- | --- |
+| **As shipped** | 1,077 / 1,741 | 70 / 1,102 | 0 | 310 |
+| Allowance withdrawn | 1,895 / 3,098 | 164 / 1,451 | 1,614 | 309 |
+
+The same bytes were sent, only later, and nobody gained. It was reverted.
 
 ## Real switches
 
@@ -113,5 +122,13 @@ At scale 0.5, with 1,000 real switches on 16 CPUs, for 10 s, without steal. The 
 | `sustained` | 22 / 88 | 27 / 95 |
 
 Three more pairs of `wide-network` on a busy machine were slower too. One cause is that a pass ends with the slowest of four windows. A model with 333 switches and
-log-normal round trips takes 34.5 ms with one window of 16, 36.4 with four of 4, and 31.1 with four of 5. The wide window's minimum is therefore 20. That has not been measured in a run.
+log-normal round trips takes 34.5 ms with one window of 16, 36.4 with four of 4, and 31.1 with four of 5. With a minimum of 20, wide changes took 41 / 133 and  on a busy machine,
+beside 33 / 53 and 32 / 66 for 0.3.0. That shows no gain, so the minimum stays 16, and the loss is not explained.
 `sustained` saturates the switches, where the narrow window's tolerance of 4 ms adds to each change.
+
+## What stands in the way
+
+- **Processor time.** At scale 1 one machine applies 140,000 deltas a second with 26 of 32 cores busy, and the narrow changes alone ask for about 130,000.
+  The emulated switches had 22 threads waiting for their 8 cores. No schedule helps there. A delta costs a replica [2.3 times the kernel's share](session-shards.md).
+- **Bytes in a scale-out.** Small changes carry the growing network's bytes to their hosts. In the run above their p99 was 1.1 s, where the target is 50 ms.
+- **No run has had a CPU for each switch,** which is where the windows grow. That gain is simulated only.

@@ -9,7 +9,7 @@ import (
 // No schedule can shorten it. The backlog is therefore bounded where it arises, by delaying the commits of its networks.
 
 const (
-	// The backlog may be minBacklogLimit bytes, plus what the replicas send in backlogDuration without delaying other work.
+	// The backlog may be minBacklogLimit bytes, plus what the replicas send in backlogDuration.
 	minBacklogLimit = 128 << 20
 	backlogDuration = 750 * time.Millisecond
 )
@@ -89,7 +89,7 @@ func (r *Reconciler) updateCongestion() {
 		unsentTimes[class] = now.Add(time.Nanosecond)
 	}
 	for d := range r.lockEachShard() {
-		for class := range classCount {
+		for class := classWide; class < classCount; class++ {
 			if first := d.scheduler.queues[class].findFirst(); first != nil && first.requestTime.Before(unsentTimes[class]) {
 				unsentTimes[class] = first.requestTime
 			}
@@ -99,10 +99,5 @@ func (r *Reconciler) updateCongestion() {
 		}
 	}
 	r.store.backlog.removeSentChanges(unsentTimes, now)
-	// Encrypting and sending the backlog competes with commits and narrow deltas, so the rate that delays those is too high.
-	narrowWait := max(now.Sub(unsentTimes[classQuiet]), now.Sub(unsentTimes[classBusy]))
-	if _, staleness := r.getStaleness(); narrowWait > overloadDelay || staleness > heartbeatInterval {
-		r.store.backlog.sentSize = 0
-	}
 	r.congestedNetworks.Store(new(r.store.backlog.findCongestedNetworks()))
 }

@@ -22,7 +22,6 @@ const wideNetworkID, wideSpanSize = 1, 3000
 // A burst drives a reconciler without sockets or senders. All hosts of one network's span are attached to it.
 type burst struct {
 	t          *testing.T
-	source     *fixture
 	reconciler *Reconciler
 	segment    *flowtable.EntrySet
 	version    uint64
@@ -33,9 +32,8 @@ type burst struct {
 }
 
 func newBurst(t *testing.T) *burst {
-	source := new(fixture)
-	r := New(Config{Source: source, Tracker: enforcement.NewTracker(noPeers{}, nil), TLS: new(tls.Config)})
-	b := &burst{t: t, source: source, reconciler: r, segment: flowtable.NewEntrySet(wideNetworkID)}
+	r := New(Config{Source: new(fixture), Tracker: enforcement.NewTracker(noPeers{}, nil), TLS: new(tls.Config)})
+	b := &burst{t: t, reconciler: r, segment: flowtable.NewEntrySet(wideNetworkID)}
 	b.publishRules(1000)
 	logs := r.store.listLogs([]*flowtable.EntrySet{b.segment})
 	for hostID := range uint64(wideSpanSize) {
@@ -124,27 +122,4 @@ func TestSilentSwitchesCauseNoCongestion(t *testing.T) {
 		}
 		require.Zero(t, b.offerChanges(1, 4<<30))
 	})
-}
-
-func TestBacklogGetsNoCreditForARateThatDelaysOtherWork(t *testing.T) {
-	for name, delayOtherWork := range map[string]func(*burst){
-		"commits": func(b *burst) { b.source.confirmationAge.Store(int64(2 * heartbeatInterval)) },
-		"narrow deltas": func(b *burst) {
-			d := b.reconciler.shards[0]
-			d.scheduler.requestDelta(new(session), classBusy, time.Now().Add(-2*overloadDelay))
-		},
-	} {
-		testutil.SimulateSubtest(t, name, func(t *testing.T) {
-			b := newBurst(t)
-			for range time.Second / tickInterval {
-				b.publishRules(100)
-				b.advanceTick(4 << 30)
-			}
-			b.publishRules(1000) // 300 MB.
-			require.False(t, b.reconciler.IsCongested(wideNetworkID))
-			delayOtherWork(b)
-			b.advanceTick(0)
-			require.True(t, b.reconciler.IsCongested(wideNetworkID))
-		})
-	}
 }

@@ -10,7 +10,7 @@ import (
 
 const (
 	// The smallest numbers of nearby switches with a delta in flight: of the wide classes, and of the narrow ones before classWide.
-	wideWindowSize   = 20 / shardCount
+	wideWindowSize   = 16 / shardCount
 	narrowWindowSize = 48 / shardCount
 	// A delta of classPaced is sent only within the first pacedWindowSize slots of the wide window. Once due, it counts as wide.
 	pacedWindowSize = 4 / shardCount
