@@ -122,7 +122,7 @@ At scale 0.5, with 1,000 real switches on 16 CPUs, for 10 s, without steal. The 
 | `sustained` | 22 / 88 | 27 / 95 |
 
 Three more pairs of `wide-network` on a busy machine were slower too. One cause is that a pass ends with the slowest of four windows. A model with 333 switches and
-log-normal round trips takes 34.5 ms with one window of 16, 36.4 with four of 4, and 31.1 with four of 5. With a minimum of 20, wide changes took 41 / 133 in one run on a busy machine,
+log-normal round trips takes 34.5 ms with one window of 16, 36.4 with four of 4, and 31.1 with four of 5. With a minimum of 20, wide changes took 41 / 133 and 34 / 55 on a busy machine,
 beside 33 / 53 and 32 / 66 for 0.3.0. That shows no gain, so the minimum stays 16, and the loss is not explained.
 `sustained` saturates the switches, where the narrow window's tolerance of 4 ms adds to each change.
 
