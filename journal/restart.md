@@ -86,7 +86,9 @@ One run each, `GOMAXPROCS=8`, on 16 CPUs of a busy machine without steal. The la
 | --- | --- | --- |
 | Both at once, at a load average of about 110 on 32 cores | 7.8 to 14.9 | 5.8 to 8.0 |
 | At a load average of 40 to 70 | | 3.3 to 5.7 |
-| Alone on 8 CPUs | 6.2 to 8.5 | |
+| Pinned to 8 CPUs, at different times, without steal | 6.2 to 8.5 | 3.2 to 4.5 |
+
+In the last run, a load took 2.5 s without increments, 3.0 with 24, and 4.2 with 96. **The target of 3 s is missed.**
 
 
 - **Segments are not compiled on first use.** Compiling is a fifth of the CPU time, about 0.4 s. After a restart of all replicas every switch asks for its digests at once, so

@@ -57,9 +57,10 @@ Capturing a snapshot holds the lock for 60 to 70 ms, now every 90 to 120 s inste
 | --- | --- | --- |
 | Before | 27 | 12,500 |
 | Increments, and a snapshot at 75 to 100% | 1, after 385,000 changes | 170 in increments and 870 in snapshots, over that interval |
-| At 100 to 125% (kept) | 1, after 545,000 changes | 170 and 610 |
+| At 100 to 125% (kept) | 1 in each of two runs, after 545,000 and 490,000 changes | 170, and 610 or 680 |
 
-With 80 increments a load allocates 500 MiB more, and takes about 0.6 s more CPU time. [restart.md](restart.md) has the times.
+Increments are not free at a restart: the longest chain adds about 1.7 s to a load of 2.5 s, where the longest replay added 1.2 s
+([restart.md](restart.md)). The faster load more than pays for that. The sections that load on one goroutine each are the likely cause, which was not isolated.
 
 ## What stands in the way
 
