@@ -92,8 +92,33 @@ and a switch on the only lagging replica would have waited that long. The replic
 The delays that grow with the number of streams are a trade-off. With 5,000 streams for each replica, a stall of unknown cause moved 2,300 switches, and moved them back.
 Up to 1,500 streams nothing changes. With 10,000, a paused replica's switches leave after 0.85 s instead of 0.25 s.
 
-## What remains
+## Results of a14273d
 
+One machine with 32 cores that ran nothing else. First `silent-failure --duration 28s --packet-rate 20000`: 2,000 real switches, and four replica faults.
+The builds alternated, with seeds 1 to 3, and no run had a violation.
+
+| Build | p99, ms | Slowest change, ms | Steal |
+| --- | --- | --- | --- |
+| 0.3.0 | 266, 291, 252 | 377, 420, 1,283 | 2.5, 6.0, 0.0% |
+| a14273d | 238, 251, 242 | 336, 354, 334 | 0.6, 0.3, 0.1% |
+
+Then `--scale 0.5` at the full change rate: 15,000 hosts, of which 100 are real. One run each. **Both fail their criteria.**
+
+| Profile | Met | Missed | Steal |
+| --- | --- | --- | --- |
+| `region-cold-start --duration 25s` | 2.05 handshakes for each host, and at most 3. Writes resume after 3.4 s. | 159 hosts took over 5 s to catch up, and 10,944 checks of the time bounds failed. Nearly all resyncs ended within 6 s. | 25.9% |
+| `region-replica-faults --duration 85s` | The slowest change took 1.33 s, with p99 651 ms. The three leader faults caused the only elections. | 895 hosts had too many resyncs. | 3.9% |
+
+## What stands in the way
+
+- **A cold start is bound by CPU time.** Each host costs two handshakes of 1.1 ms, and a tenth of the hosts download 2 MB. The changes that
+  accumulated during the outage compete with that. It passed the catch-up bound at 100 changes a second on 16 CPUs, and was not measured at full rate without steal.
+  At 30,000 hosts, an earlier build (b56a64c) needed 16 s until its first write and had a median catch-up of 20 s.
+- **Rebalancing takes 6 to 9 s,** after the recovered replica has been current for 3 s. A fault in that time moves some switches a third time, and the rest of
+  the rebalancing counts against it. In the run above the faults were 13.6 s apart instead of 20 s, and the reported hosts belong to the one that began
+  while redirects were under way. The full duration was not run. Faster redirects had delayed changes by up to 4 s.
+- **A replica that lags alone for 1.3 s still loses its switches.** At 30,000 hosts on a saturated machine, b56a64c had 13,322 resyncs in 40 s without a fault.
+  The cause was not isolated. On four CPUs, the moves followed late messages of single replicas.
 - A third of 30,000 switches get no standby with 20,000 descriptors. They leave a paused replica after 1.3 s, and need a handshake.
-- A fault during the rebalancing after an earlier one moves some switches a third time.
-- A switch generates its key shares before it knows that it is admitted. Once no replica of 0.3.0 is supported, the request can be a frame of its own.
+- A switch generates its key shares before it knows that it is admitted, which was a fifth of the emulators' CPU time in one collapse.
+  Once no replica of 0.3.0 is supported, the request can be a frame of its own.
