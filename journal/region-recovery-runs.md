@@ -23,3 +23,23 @@ descriptors. Handshakes were 20% of its CPU time and heartbeats 11%, against 7% 
 it on key shares, which they generated before they knew whether the replica would admit them.
 
 The wrong guess was that any 32 cores would do. A lower change rate did not help either, because the connections' cost does not depend on it.
+
+## At 15,000 hosts, with the profiles' full durations
+
+Commit 8588bd7, on a 32-core VM that ran nothing else, with at most 0.1% steal. `--scale 0.5`, seed 31, 200 real and 14,800 emulated hosts, one run each:
+
+    SCALE=0.5 scripts/benchmark-enforcement bin out 31 region-zone-loss region-replica-faults region-cold-start
+
+| Profile | Result | p50 / p99 / max, ms | Slowest catch-up | Other figures |
+| --- | --- | --- | --- | --- |
+| `region-zone-loss` | Passed | 8.1 / 150 / 1,274 | 1.9 s | Writes resumed after 165 ms. A resync took at most 1.07 times its difference, plus 64 KiB. `/metrics` took up to 981 ms. |
+| `region-replica-faults` | **Failed:** 79 resyncs of other replicas' switches | 9.5 / 452 / 1,303 | 0.8 s | All time bounds held, and no switch of a failed replica had more than 2 resyncs. |
+| `region-cold-start` | **Failed:** 713 violations; the five listed are changes over 2 s | 8.9 / 4,050 / 4,973 | 4.8 s | Writes resumed after 1.8 s, with at most 3 handshakes per host. With a quorum, a change took up to 2.8 s. |
+
+No check of safety failed, and no change failed.
+
+The logs of four of the 79 hosts show two causes. Three of them lost their stream to the killed replica, and resynchronized elsewhere within a millisecond. The
+checker still names another replica as theirs, so it probably places those resyncs before the fault. That was not confirmed, and the checker is unchanged. The fourth
+was redirected from a healthy replica by the rebalancing that followed the fault, which is a real miss.
+
+The late changes of the cold start were scheduled in the seconds after the quorum's return, while the switches were still reconnecting.
