@@ -1,0 +1,86 @@
+# Where the time goes in a region
+
+[The baseline](region-baseline.md) has this table for 0.3.0, which collapsed at half of this size.
+
+## Method
+
+One VM with 32 AMD EPYC vCPUs ran the three replicas, 200 real switches, all other hosts [emulated](lab-emulation.md), and the lab. Each column is one
+run of commit d0b5348 with seed 31, such as `SCALE=1 scripts/benchmark-enforcement bin out 31 region+30s`. Times are p50 / p99 in ms from the scheduled send.
+The limits are those of [the roofline](region-roofline.md), measured earlier on the same kind of VM and not beside these runs.
+
+## Full size: 30,000 hosts, 5,035 changes/s, 30 s
+
+There was no violation and no election. Steal was 6.3%, so these latencies are an upper estimate.
+
+| Span, hosts | Sent | Version returned | Half of the switches | 90% | **The last** | Limit | Target p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| up to 10 | 10 / 63 | 23 / 139 | 24 / 196 | 35 / 332 | **36 / 332** | 7.2 / 34 | 20 |
+| 11 to 30 | 9 / 68 | 23 / 148 | 24 / 160 | 39 / 337 | **45 / 340** | 10 / 39 | 20 |
+| 31 to 100 | 8 / 80 | 22 / 157 | 24 / 120 | 41 / 353 | **55 / 363** | 12 / 40 | 20 |
+| 301 to 1,000 | 10 / 76 | 23 / 152 | 140 / 287 | 240 / 586 | **304 / 675** | 15 / 47 | 50 |
+| 1,001 to 4,000 | 9 / 56 | 23 / 142 | 163 / 282 | 289 / 607 | **387 / 779** | 23 / 58 | 100 |
+| more | 9 / 87 | 22 / 160 | 169 / 320 | 351 / 609 | **526 / 890** | 56 / 117 | 250 |
+
+| Processes | User, cores | Kernel, cores | Threads waiting for a CPU | Largest RSS, MiB |
+| --- | --- | --- | --- | --- |
+| 3 replicas | 9.0 | 4.3 | 6.8 | 5,019 |
+| 8 emulators | 4.4 | 3.8 | 22.3 | 2,251 |
+| 200 switches | 0.7 | 0.7 | 5.8 | 38 |
+| The lab | 0.9 | 0.5 | 1.6 | 6,363 |
+
+The replicas wrote 91 MiB/s to disk. The streams carried about 55 MiB/s in an earlier run.
+
+- **The machine computes, and mostly queues for that.** 24 cores were busy and 2 stolen, while 36 threads waited for one. The roofline alone needs 21 cores.
+  The rest were idle although threads waited. This VM's kernel is booted with `sched_vcpu_pack=15`, which may be why. That was not tested.
+- **The slowest 1% is in distribution:** 1,467 of its 1,503 changes spent most of their time between the version and 90% of the switches.
+  29 waited for a host that joined a span, and 7 for the last tenth of the switches. None was slowest in its commit.
+- **The last switches are not special.** From 90% to the last is a quarter to a third of a wide change's median, as the pass over the sessions continues.
+- The figures cannot separate a replica's queue from an emulator's. The emulators run at a lower priority and wait three times as much.
+
+## Smaller sizes
+
+| Span, hosts | Scale 0.25: 7,500 hosts, 0.4% steal | Its limit | Scale 0.5: 15,000 hosts, 2.6% steal |
+| --- | --- | --- | --- |
+| Version returned, spans up to 10 | 4.3 / 10 | 0.9 / 3.7 | 9.1 / 28 |
+| up to 10 | 4.4 / 11 | 1.2 / 7.3 | 9.9 / 44 |
+| 11 to 30 | 4.7 / 12 | 1.3 / 8.1 | 11 / 51 |
+| 31 to 100 | 4.9 / 9.2 | 1.5 / 8.5 | 11 / 43 |
+| 101 to 300 | 6.1 / 14 | 2.3 / 9.8 | |
+| 301 to 1,000 | 15 / 27 | 4.3 / 10 | 16 / 68 |
+| 1,001 to 4,000 | 41 / 83 | 12 / 16 | 41 / 173 |
+| more | | | 118 / 333 |
+| Cores of the replicas; of the emulators | 7.2; 2.4 | 4.4 in all | 11.9; 6.8 |
+
+At scale 0.25 every class meets its p99 target, but the medians are 2.7 to 3.7 times the limit. A small change spends nearly all of its time before its
+version is returned, and its slowest 1% divides evenly among the client's queue, the commit and distribution.
+
+## Recovery
+
+[Performance](../docs/performance.md#region) has the results of the other profiles at scale 0.5. Two of those seven fail. These are the runs at scale 1, one each:
+
+| Commit | Has | Workload | Steal, % | Result |
+| --- | --- | --- | --- | --- |
+| 720e824 | Update logs, admission | `region`, 30 s | 0.2 | 289 / 991. `/metrics` took 20 s, and 1,351 attempts were refused. |
+| b56a64c | The new tracker, priced joins, adaptive windows | `region`, 40 s | 0.6 | 125 / 1,465. Without a replica fault, 13,322 resyncs and 6,308 misses of the 2 s bound. `/metrics` 0.76 s. |
+| 67a2411 | Incremental snapshots | `region`, 40 s | 2.0 | 30 / 653. No violation, and 114 resyncs. Disk writes fell from 211 to 101 MiB/s. |
+| 67a2411 | 3 processors for each emulator | `region`, 40 s | 32 | **p50 7 s,** 40,988 resyncs and 8,528 redirects, but no election and no failed change. |
+| 720e824 | | `region-scale-out`, 40 s | 0.1 | The growing network's p50 was 62 s, with 250,510 refused attempts. |
+| b56a64c | | The same | 0.2 | **Fails.** Its p50 was 22 s and other tenants' 3.4 s, with one election. The emulators took 12.7 cores for 830 MiB/s. |
+| 720e824 | | `region-cold-start`, 40 s | 0.0 | Writes resumed after 19 s. Catch-up p50 23 s, and up to 13 handshakes for a host. |
+| b56a64c | | The same | 0.0 | **Fails.** Writes resumed after 16 s. Catch-up p50 20 s, and up to 8 handshakes. |
+
+Not run at scale 1 on a machine that could carry it: `region` for 5 minutes, the zone loss, the replica faults, the burst, the overload and the descriptor limit.
+The scale-out and the cold start were not repeated after b56a64c.
+
+## A failed experiment
+
+Do the emulators' priority and their 6 processors cause their waiting? Four runs of 67a2411 tried both values of each. Their steal was 2, 8, 18 and 32%,
+which outweighed any effect, so the defaults stay. `--switch-nice 0` had a lower p99 (462 against 653) and a higher median (55 against 30) at 8% steal.
+
+## What stands in the way
+
+1. **CPU time at scale 1.** Steady load leaves no room for a fault or for steal, as the run at 32% shows. Only fewer messages or more machines change that.
+2. **A replica fault at 15,000 hosts misses the 2 s bound.** Six faults caused 62,887 resyncs, twice the 30,000 of the switches that had to move, and the slowest change took 3.0 s.
+3. **After a cold start at 15,000 hosts,** changes that were sent just after the quorum's return took up to 2.2 s in the two violations that were read, of 459.
+4. **Redirects still grow under overload:** 8,528 in the run at 32% steal, and at most 7 otherwise.
+5. **`reference` may have become slower.** In the only pair of runs without steal, it took 3.5 / 6.6 ms against 3.2 / 5.9 for 0.3.0, with 10% more CPU time in the replicas.
