@@ -80,7 +80,7 @@ which outweighed any effect, so the defaults stay. `--switch-nice 0` had a lower
 ## What stands in the way
 
 1. **CPU time at scale 1.** Steady load leaves no room for a fault or for steal, as the run at 32% shows. Only fewer messages or more machines change that.
-2. **A replica fault at 15,000 hosts misses the 2 s bound.** Six faults caused 62,887 resyncs, twice the 30,000 of the switches that had to move, and the slowest change took 3.0 s.
-3. **After a cold start at 15,000 hosts,** changes that were sent just after the quorum's return took up to 2.2 s in the two violations that were read, of 459.
+2. **A replica fault at 15,000 hosts can miss the 2 s bound.** It held with [20 s between faults](region-recovery-runs.md). With 8 s, six faults caused 62,887 resyncs, twice the 30,000 of the switches that had to move, and the slowest change took 3.0 s.
+3. **After a cold start at 15,000 hosts,** changes that are sent while the switches reconnect take up to 2.8 s.
 4. **Redirects still grow under overload:** 8,528 in the run at 32% steal, and at most 7 otherwise.
 5. **`reference` may have become slower.** In the only pair of runs without steal, it took 3.5 / 6.6 ms against 3.2 / 5.9 for 0.3.0, with 10% more CPU time in the replicas.
