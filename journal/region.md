@@ -83,4 +83,5 @@ which outweighed any effect, so the defaults stay. `--switch-nice 0` had a lower
 2. **A replica fault at 15,000 hosts can miss the 2 s bound.** It held with [20 s between faults](region-recovery-runs.md). With 8 s, six faults caused 62,887 resyncs, twice the 30,000 of the switches that had to move, and the slowest change took 3.0 s.
 3. **After a cold start at 15,000 hosts,** changes that are sent while the switches reconnect take up to 2.8 s.
 4. **Redirects still grow under overload:** 8,528 in the run at 32% steal, and at most 7 otherwise.
-5. **`reference` may have become slower.** In the only pair of runs without steal, it took 3.5 / 6.6 ms against 3.2 / 5.9 for 0.3.0, with 10% more CPU time in the replicas.
+5. **`reference` is probably slightly slower.** A first pair of runs without steal took 3.5 / 6.6 ms against 3.2 / 5.9 for 0.3.0. Five more pairs at ce27788 gave medians of
+   3.63 / 6.77 against 3.54 / 6.58, which is 2.5 and 2.9% more and inside the range of 0.3.0. It was slower in four of those pairs, with 6% more CPU time in the replicas. The cause is unknown.
