@@ -37,6 +37,23 @@ The replicas wrote 91 MiB/s to disk. The streams carried about 55 MiB/s in an ea
 - **The last switches are not special.** From 90% to the last is a quarter to a third of a wide change's median, as the pass over the sessions continues.
 - The figures cannot separate a replica's queue from an emulator's. The emulators run at a lower priority and wait three times as much.
 
+## Full size for 5 minutes, without steal
+
+Commit db2d38a, seed 47, 0.1% steal, 5,008 changes/s. There was no election and no failed change, and the slowest change took 963 ms. The run **failed** for one
+violation: a read of `/v1/hosts` took 1,369 ms.
+
+| Span, hosts | Version returned | Half of the switches | 90% | **The last** | Limit |
+| --- | --- | --- | --- | --- | --- |
+| up to 10 | 14 / 139 | 14 / 208 | 18 / 320 | **19 / 321** | 7.2 / 34 |
+| 11 to 30 | 14 / 137 | 14 / 162 | 20 / 335 | **23 / 341** | 10 / 39 |
+| 31 to 100 | 13 / 154 | 14 / 126 | 21 / 337 | **30 / 351** | 12 / 40 |
+| 301 to 1,000 | 14 / 137 | 96 / 231 | 142 / 516 | **177 / 598** | 15 / 47 |
+| 1,001 to 4,000 | 14 / 142 | 123 / 257 | 201 / 539 | **254 / 668** | 23 / 58 |
+| more | 13 / 137 | 130 / 285 | 278 / 578 | **377 / 815** | 56 / 117 |
+
+The replicas used 9.6 cores in user mode and 4.7 in the kernel, with 6.1 threads waiting. The emulators used 5.2 and 4.0, with 24.5 waiting.
+Without steal the medians of small spans halve, but their p99 stays. So steal did not cause the tail.
+
 ## Smaller sizes
 
 | Span, hosts | Scale 0.25: 7,500 hosts, 0.4% steal | Its limit | Scale 0.5: 15,000 hosts, 2.6% steal |
@@ -69,7 +86,7 @@ version is returned, and its slowest 1% divides evenly among the client's queue,
 | 720e824 | | `region-cold-start`, 40 s | 0.0 | Writes resumed after 19 s. Catch-up p50 23 s, and up to 13 handshakes for a host. |
 | b56a64c | | The same | 0.0 | **Fails.** Writes resumed after 16 s. Catch-up p50 20 s, and up to 8 handshakes. |
 
-Not run at scale 1 on a machine that could carry it: `region` for 5 minutes, the zone loss, the replica faults, the burst, the overload and the descriptor limit.
+Not run at scale 1 on a machine that could carry it: the zone loss, the replica faults, the burst, the overload and the descriptor limit.
 The scale-out and the cold start were not repeated after b56a64c.
 
 ## A failed experiment
