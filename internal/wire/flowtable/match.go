@@ -59,6 +59,8 @@ type indexedRule struct {
 	bounds          [MatchFieldCount]Bounds
 	priority        uint16
 	action          Action
+	// isInternalOnly marks an ingress allow rule without a prefix, which admits no outside traffic.
+	isInternalOnly bool
 }
 
 // indexRule returns false for a rule that matches no IPv4 packet.
@@ -69,6 +71,7 @@ func indexRule(networkID uint64, entry Entry) (Direction, indexedRule, bool) {
 	}
 	indexed := indexedRule{entry: entry, id: rule.ID, remoteNetworkID: rule.RemoteNetworkID, priority: rule.Priority, action: rule.Action}
 	indexed.bounds = rule.GetBounds()
+	indexed.isInternalOnly = rule.Direction == Ingress && rule.Action == Allow && !rule.RemoteCIDR.IsValid()
 	if rule.TargetGroup != "" {
 		indexed.target = newSelector(networkID, rule.TargetGroup)
 	}
@@ -88,7 +91,7 @@ func indexRule(networkID uint64, entry Entry) (Direction, indexedRule, bool) {
 // a collision of selectors could not reach beyond one network.
 func (r *indexedRule) selects(query *ruleQuery) bool {
 	return query.target.contains(r.target) && query.remote.contains(r.remote) &&
-		(r.remoteNetworkID == 0 || r.remoteNetworkID == query.remote.networkID)
+		(r.remoteNetworkID == 0 || r.remoteNetworkID == query.remote.networkID) && (!r.isInternalOnly || !query.remote.isOutside())
 }
 
 // comparePrecedence orders rules by descending priority, then deny before allow, then by id.

@@ -32,6 +32,9 @@ func (t *Table) evaluateRules(source, destination *selectorSet, flow *Flow, scan
 }
 
 func (t *Table) classify(direction Direction, query *ruleQuery, scannedRuleCount *int) RuleMatch {
+	if query.target.isOutside() {
+		return RuleMatch{Action: Allow}
+	}
 	installed, found := t.segments.Get(query.target.networkID)
 	if !found {
 		return RuleMatch{Action: Deny}

@@ -41,9 +41,14 @@ type selectorSet struct {
 	listed      [maxListedSelectorCount]selector
 }
 
-// addEndpoint requires an empty set. The caller must call release.
+// isOutside reports whether the set is empty, as that of an address which belongs to no port.
+func (s *selectorSet) isOutside() bool { return s.networkID == 0 }
+
+// addEndpoint requires an empty set, and leaves it empty for an endpoint without a network. The caller must call release.
 func (s *selectorSet) addEndpoint(endpoint *Endpoint) {
-	s.networkID = endpoint.NetworkID
+	if s.networkID = endpoint.NetworkID; s.isOutside() {
+		return
+	}
 	s.add(newSelector(s.networkID, ""))
 	for items, group := endpoint.groups, ""; items != ""; {
 		group, items = cutString(items)
