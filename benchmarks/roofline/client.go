@@ -8,8 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/procfs"
-
+	"norvale.example/fabric/internal/lab/check/machineusage"
 	"norvale.example/fabric/internal/lab/check/report"
 	"norvale.example/fabric/internal/lab/cluster/clock"
 )
@@ -20,7 +19,7 @@ const (
 	saturationLoad = fullLoad * 8 / 10
 )
 
-// A reply is a voter's message with its time of arrival.
+// A reply is a member's message with its time of arrival.
 type reply struct {
 	message
 	at time.Duration
@@ -32,23 +31,23 @@ func (r replay) runClient() error {
 		return err
 	}
 	defer timer.Close()
-	replies := make(chan reply, (1+voterCount)*len(r.Changes))
-	var voters [voterCount]net.Conn
-	for index := range voters {
-		voters[index], err = dialUntilListening(r.getVoterAddress(index, clientPort))
+	replies := make(chan reply, (1+r.getMemberCount())*len(r.Changes))
+	members := make([]net.Conn, r.getMemberCount())
+	for index := range members {
+		members[index], err = dialUntilListening(r.getMemberAddress(index, clientPort))
 		if err != nil {
 			return err
 		}
-		defer voters[index].Close()
-		if err := printRoundTrip(voters[index]); err != nil {
+		defer members[index].Close()
+		if err := printRoundTrip(members[index]); err != nil {
 			return err
 		}
 		go func() {
 			// After an error, collectLatencies times out.
-			_ = receiveMessages(voters[index], func(m message) { replies <- reply{m, clock.Now()} })
+			_ = receiveMessages(members[index], func(m message) { replies <- reply{m, clock.Now()} })
 		}()
 	}
-	initialTimes, err := readCPUTimes()
+	initialSample, err := machineusage.TakeSample()
 	if err != nil {
 		return err
 	}
@@ -57,9 +56,9 @@ func (r replay) runClient() error {
 		if err := timer.SleepUntil(context.Background(), origin+change.At); err != nil {
 			return err
 		}
-		sendMessage(message{kind: kindAppend, index: index}, voters[0])
+		sendMessage(message{kind: kindAppend, index: index}, members[0])
 	}
-	machineLoad, err := printCPUUse(initialTimes, clock.Now()-origin)
+	machineLoad, err := printCPUUse(initialSample)
 	if err != nil {
 		return err
 	}
@@ -70,7 +69,7 @@ func (r replay) runClient() error {
 	for _, name := range slices.Sorted(maps.Keys(latencies)) {
 		fmt.Printf("%s: count=%d %s\n", name, len(latencies[name]), formatPercentiles(latencies[name]))
 	}
-	sendMessage(message{kind: kindLoad}, voters[:]...)
+	sendMessage(message{kind: kindLoad}, members...)
 	return r.printLoad(replies, machineLoad)
 }
 
@@ -88,27 +87,12 @@ func printRoundTrip(connection net.Conn) error {
 	return nil
 }
 
-func readCPUTimes() (procfs.CPUStat, error) {
-	fileSystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return procfs.CPUStat{}, err
-	}
-	stat, err := fileSystem.Stat()
-	return stat.CPUTotal, err
-}
-
 // printCPUUse returns the share of the time since initial for which this machine's CPUs were not idle, as a load.
-func printCPUUse(initial procfs.CPUStat, duration time.Duration) (load int, err error) {
-	final, err := readCPUTimes()
-	getCores := func(getSeconds func(procfs.CPUStat) float64) float64 {
-		return (getSeconds(final) - getSeconds(initial)) / duration.Seconds()
-	}
-	user := getCores(func(s procfs.CPUStat) float64 { return s.User + s.Nice })
-	kernel := getCores(func(s procfs.CPUStat) float64 { return s.System + s.IRQ + s.SoftIRQ })
-	steal := getCores(func(s procfs.CPUStat) float64 { return s.Steal })
-	idle := getCores(func(s procfs.CPUStat) float64 { return s.Idle + s.Iowait })
-	fmt.Printf("cores of the client's machine: user=%.1f kernel=%.1f steal=%.2f idle=%.1f\n", user, kernel, steal, idle)
-	return int(fullLoad * (1 - idle/(user+kernel+steal+idle))), err
+func printCPUUse(initial machineusage.Sample) (load int, err error) {
+	final, err := machineusage.TakeSample()
+	u := final.Subtract(initial)
+	fmt.Printf("cores of the client's machine: user=%.1f kernel=%.1f steal=%.2f idle=%.1f\n", u.UserCores, u.KernelCores, u.StolenCores, u.IdleCores)
+	return int(fullLoad * u.GetBusyShare()), err
 }
 
 func receiveReply(replies chan reply) (reply, error) {
@@ -116,7 +100,7 @@ func receiveReply(replies chan reply) (reply, error) {
 	case r := <-replies:
 		return r, nil
 	case <-time.After(startTimeout):
-		return reply{}, fmt.Errorf("a reply of a voter is missing after %s", startTimeout)
+		return reply{}, fmt.Errorf("a reply of a member is missing after %s", startTimeout)
 	}
 }
 
@@ -135,7 +119,7 @@ func (r replay) collectLatencies(origin time.Duration, replies chan reply) (map[
 			for index := len(latencies["committed"]); index <= m.index; index++ {
 				addLatency("committed", index, m.at)
 			}
-		} else if acknowledgmentCounts[m.index]++; acknowledgmentCounts[m.index] == voterCount {
+		} else if acknowledgmentCounts[m.index]++; acknowledgmentCounts[m.index] == r.getMemberCount() {
 			change := &r.Changes[m.index]
 			for _, suffix := range []string{"", ", label " + change.Label, ", span " + report.GetSpanClass(len(change.Hosts))} {
 				addLatency("acknowledged"+suffix, m.index, m.at)
@@ -150,7 +134,7 @@ func (r replay) printLoad(replies chan reply, machineLoad int) error {
 	for _, change := range r.Changes {
 		deliveryCount += len(change.Hosts)
 	}
-	for range voterCount {
+	for range r.getMemberCount() {
 		m, err := receiveReply(replies)
 		if err != nil {
 			return err

@@ -39,8 +39,9 @@ func main() {
 	flag.StringVar(&o.workloadDirectory, "workload", "", "replay the changes of this workload instead")
 	flag.StringVar(&o.storeDirectory, "store-directory", "", "directory of the real hosts' stores in a replay (default: -directory)")
 	flag.IntVar(&o.realHostCount, "real-hosts", 2000, "number of hosts in a replay that have a process and a store; the others are emulated")
-	flag.Func("addresses", "comma-separated addresses of the client, the three voters and the machines of the hosts (default: all on this machine)",
+	flag.Func("addresses", "comma-separated addresses of the client, the three voters, the relays and the machines of the hosts (default: all on this machine)",
 		splitInto(&o.addresses))
+	flag.IntVar(&o.relayCount, "relays", 0, "number of relays, which serve the hosts instead of the voters")
 	flag.IntVar(&o.shardIndex, "shard-index", 0, "index of this machine in -addresses")
 	flag.IntVar(&o.loopCount, "loops", runtime.NumCPU(), "number of event loops of this machine in -addresses")
 	flag.StringVar(&o.schedulePath, "schedule", "", "internal: replay this file instead of a workload")
@@ -56,6 +57,8 @@ func (o options) run() (err error) {
 	switch {
 	case o.loopCount < 1:
 		return fmt.Errorf("-loops is %d, expected at least 1", o.loopCount)
+	case o.relayCount < 0:
+		return fmt.Errorf("-relays is %d, expected at least 0", o.relayCount)
 	case o.responder.addresses != nil:
 		o.responder.storeDirectory, o.responder.loopCount = o.directory, o.loopCount
 		return o.responder.run()

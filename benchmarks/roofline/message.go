@@ -15,7 +15,7 @@ import (
 const (
 	messageSize  = 128
 	dialInterval = 200 * time.Millisecond
-	startTimeout = 3 * time.Minute
+	startTimeout = 10 * time.Minute
 )
 
 // Values of message.kind. An index is that of a change in the schedule, unless a comment says otherwise.
@@ -26,7 +26,7 @@ const (
 	kindAppend          // It covers all changes up to its index, as the next two kinds do.
 	kindAppended        // The value is the index of the voter.
 	kindCommitted
-	kindAcknowledged // All of one voter's responders have the change.
+	kindAcknowledged // All of one member's responders have the change.
 	kindLoad         // The index is a number of deltas, and the value the highest load of an event loop.
 )
 

@@ -16,10 +16,10 @@ const (
 	wakeupSocket   = 0
 )
 
-// A sender is an event loop of a voter. It serves the smallest spans first, and one delta covers all that a host lacks.
+// A sender is an event loop of a member. It serves the smallest spans first, and one delta covers all that a host lacks.
 type sender struct {
 	*eventLoop
-	voter      *voter
+	member     *member
 	changes    []senderChange // Parallel to schedule.Changes.
 	responders []responder    // By socket index.
 	// queues holds the sockets that need a delta, by the bit length of the span that they need it for.
@@ -49,12 +49,12 @@ type responder struct {
 
 type queuedDelta struct{ socketIndex, changeIndex int }
 
-func newSender(v *voter, changes []scheduledChange) (*sender, error) {
+func newSender(owner *member, changes []scheduledChange) (*sender, error) {
 	loop, err := newEventLoop()
 	if err != nil {
 		return nil, err
 	}
-	s := &sender{eventLoop: loop, voter: v, changes: make([]senderChange, len(changes)), responders: make([]responder, 1)}
+	s := &sender{eventLoop: loop, member: owner, changes: make([]senderChange, len(changes)), responders: make([]responder, 1)}
 	s.loadRequests = make(chan chan<- message, 1)
 	for index, change := range changes {
 		s.changes[index].queueIndex = bits.Len(uint(len(change.Hosts)))
@@ -112,7 +112,7 @@ func (s *sender) run() error {
 		if err := s.pollSockets(isIdle, s.handleEvent); err != nil {
 			return err
 		}
-		s.voter.sendToClient(s.acknowledgments)
+		s.member.sendToClient(s.acknowledgments)
 		s.acknowledgments = s.acknowledgments[:0]
 		s.queueChanges()
 		if err := s.sendDeltas(); err != nil {
@@ -166,7 +166,7 @@ func (s *sender) handleEvent(socketIndex int) error {
 	for ; count < len(r.unacknowledged) && r.unacknowledged[count] <= m.index; count++ {
 		index := r.unacknowledged[count]
 		change := &s.changes[index]
-		if change.missingCount--; change.missingCount == 0 && s.voter.missingCounts[index].Add(-1) == 0 {
+		if change.missingCount--; change.missingCount == 0 && s.member.missingCounts[index].Add(-1) == 0 {
 			s.acknowledgments = message{kind: kindAcknowledged, index: index}.appendTo(s.acknowledgments)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/deployment"
+	"norvale.example/fabric/internal/lab/run/collection"
 	"norvale.example/fabric/internal/lab/run/runner"
 )
 
@@ -29,12 +30,12 @@ func newRunCommand() *cobra.Command {
 			switch {
 			case err != nil && (!errors.Is(err, runner.ErrAborted) || command.Context().Err() != nil):
 				return err
-			case len(config.Addresses) > 1:
-				command.PrintErrln("this shard's history is recorded; pass the output directories of all shards to `fabric-lab check`")
+			case config.ShardIndex != 0:
+				command.PrintErrln("shard 0 checks the history")
 				return err
 			}
 			command.PrintErrln("checking the history")
-			return errors.Join(err, checkHistories([]string{config.OutputDirectory}, config.OutputDirectory, command.OutOrStdout()))
+			return errors.Join(err, checkHistories(collection.ListDirectories(config.OutputDirectory, len(config.Addresses)), config.OutputDirectory, command.OutOrStdout()))
 		},
 	}
 	flags := command.Flags()

@@ -51,9 +51,11 @@ func runShards(t *testing.T, shardCount int, arguments ...string) {
 		require.NoError(t, shard.waitForExit())
 	}
 
+	actual := readReport(t, outputDirectories[0])
 	require.Contains(t, runFailingLab(t, "check", outputDirectories[0]), fmt.Sprintf("shard 0 of %d", shardCount))
 	t.Log(runLab(t, append([]string{"check"}, outputDirectories...)...))
-	actual := readReport(t, outputDirectories[0])
+	require.Equal(t, actual.PacketCounts, readReport(t, outputDirectories[0]).PacketCounts, "the collected histories must equal the shards' own")
+	require.Len(t, actual.Machines, shardCount)
 	require.Equal(t, shardCount, actual.ShardCount)
 	require.Zero(t, actual.FailedChangeCount)
 	require.Positive(t, actual.PacketCounts["delivered"])

@@ -96,9 +96,12 @@ func Check(h *history.History) *report.Report {
 		TimeBoundFactor:    max(h.Manifest.TimeBoundFactor, 1),
 		Settings:           h.Manifest.Settings,
 		NoisyRequestCounts: h.Manifest.NoisyRequestCounts,
-		CPUStealShare:      h.Manifest.CPUStealShare,
+		Machines:           h.Machines,
 		ClockError:         workload.ToMilliseconds(h.ClockError / 2),
 	}}
+	for _, machine := range h.Machines {
+		c.report.CPUStealShare = max(c.report.CPUStealShare, machine.GetStealShare())
+	}
 	for _, name := range checkNames {
 		c.results[name] = &result{check: report.Check{Name: name, Status: report.StatusPassed}}
 	}

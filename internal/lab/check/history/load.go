@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"norvale.example/fabric/internal/lab/check/machineusage"
 	"norvale.example/fabric/internal/lab/workload"
 	"norvale.example/fabric/internal/lab/workload/jsonlines"
 )
@@ -23,7 +24,8 @@ const UnknownPacket PacketID = math.MaxUint64
 // Injection.Flow is an index in Flows, and Delivery.Packet is an index in Injections.
 type History struct {
 	Workload *workload.Workload
-	Manifest Manifest // Of shard 0, with all EmulatedHosts, the total LostReportCount and the highest CPUStealShare.
+	Manifest Manifest             // Of shard 0, with all EmulatedHosts and the total LostReportCount.
+	Machines []machineusage.Usage // By shard index.
 	// ClockError bounds the error of the difference between times recorded by two shards.
 	ClockError time.Duration
 
@@ -87,7 +89,9 @@ func Load(outputDirectories ...string) (*History, error) {
 		h.ClockError = max(h.ClockError, 2*s.ClockError)
 		h.Manifest.EmulatedHosts = append(h.Manifest.EmulatedHosts, s.EmulatedHosts...)
 		h.Manifest.LostReportCount += s.LostReportCount
-		h.Manifest.CPUStealShare = max(h.Manifest.CPUStealShare, s.CPUStealShare)
+	}
+	for _, s := range shards {
+		h.Machines = append(h.Machines, s.Machine)
 	}
 	for index := range h.Deliveries {
 		h.Deliveries[index].Packet = resolvePacket(h.Deliveries[index].Packet, firstInjections)

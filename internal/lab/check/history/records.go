@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/check/machineusage"
 )
 
 // FormatVersion is the version of all files of a history directory.
@@ -37,8 +38,8 @@ type Manifest struct {
 	TimeBoundFactor float64 `json:"time_bound_factor"`
 	// LostReportCount is the number of applied reports that the lab's socket dropped.
 	LostReportCount uint64 `json:"lost_report_count"`
-	// CPUStealShare is the share of CPU time that the hypervisor withheld during the measured period.
-	CPUStealShare float64 `json:"cpu_steal_share"`
+	// Machine is the usage of this shard's machine during the measured period.
+	Machine machineusage.Usage `json:"machine"`
 	// NoisyRequestCounts is keyed by pattern and outcome.
 	NoisyRequestCounts map[string]int `json:"noisy_request_counts,omitempty"`
 	// Settings are the conditions of the run that affect its figures. They are copied to the report.

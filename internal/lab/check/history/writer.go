@@ -21,6 +21,9 @@ const (
 	packetFile        = "history/packets.bin"
 )
 
+// ShardFiles are the files that every shard writes. The last one marks the history as complete.
+var ShardFiles = []string{recordFile, packetFile, manifestFile}
+
 // flushSize is the number of buffered bytes at which a file is written.
 const flushSize = 256 << 10
 

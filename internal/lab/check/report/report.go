@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"norvale.example/fabric/internal/lab/check/machineusage"
 	"norvale.example/fabric/internal/lab/workload"
 	"norvale.example/fabric/internal/platform"
 )
@@ -61,6 +62,7 @@ type Report struct {
 	FaultCounts map[string]int            `json:"fault_counts"`
 	Resources   map[string]Resources      `json:"resources"` // By role.
 	Memory      map[string][]MemorySample `json:"memory"`    // By role.
+	Machines    []machineusage.Usage      `json:"machines"`  // By shard index.
 	Checks      []Check                   `json:"checks"`
 }
 

@@ -45,6 +45,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 			resources.UserCores, resources.SystemCores, resources.WaitingThreads, resources.DiskWriteRate, resources.NetworkRate)
 	}
 
+	writeMachines(table, r.Machines, r.Spans)
 	for _, role := range slices.Sorted(maps.Keys(r.Memory)) {
 		fmt.Fprintf(table, "mean RSS of a %s over time (MiB):", role)
 		for _, sample := range r.Memory[role] {

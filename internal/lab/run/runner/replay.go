@@ -17,6 +17,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/check/machineusage"
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/topiclog"
@@ -54,10 +55,17 @@ func (r *run) replayWorkload(ctx context.Context) error {
 	runtime.GC()
 	r.hasStarted.Store(true)
 	r.usage.startPeriod()
-	initialCPUTimes := readCPUTimes()
+	initialSample, err := machineusage.TakeSample()
+	if err != nil {
+		return err
+	}
 	r.endMeasurement = sync.OnceFunc(func() {
 		r.usage.endPeriod()
-		r.manifest.CPUStealShare = readCPUTimes().getStealShare(initialCPUTimes)
+		if sample, err := machineusage.TakeSample(); err != nil {
+			r.recordFailure(err)
+		} else {
+			r.manifest.Machine = sample.Subtract(initialSample)
+		}
 	})
 	r.addCleanup(func() error { // An aborted run needs these figures most.
 		r.endMeasurement()
@@ -92,7 +100,7 @@ func (r *run) replayWorkload(ctx context.Context) error {
 		changeTimer = time.AfterFunc(timeout, func() { r.abort(fmt.Errorf("no result within %s after the last fault", timeout)) })
 		return err
 	})
-	err := group.Wait()
+	err = group.Wait()
 	changeTimer.Stop()
 	return cmp.Or(context.Cause(ctx), err)
 }

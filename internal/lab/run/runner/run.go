@@ -67,13 +67,24 @@ type run struct {
 	cleanups []func() error
 }
 
-// Run records a history in config.OutputDirectory. It returns an error only if the history is
-// incomplete; whether the promises held is for the checker to say.
-func Run(ctx context.Context, config Config) (err error) {
+// Run records a history in config.OutputDirectory, where shard 0 also collects those of the other shards. It returns
+// an error only if a history is incomplete; whether the promises held is for the checker to say.
+func Run(ctx context.Context, config Config) error {
 	if err := config.complete(); err != nil {
 		return err
 	}
 	r := &run{config: config, start: clock.Now()}
+	err := r.recordHistory(ctx)
+	if r.hasStarted.Load() {
+		err = errors.Join(err, r.collectHistories(ctx))
+	}
+	if r.shard.collector != nil {
+		err = errors.Join(err, r.shard.collector.Close())
+	}
+	return err
+}
+
+func (r *run) recordHistory(ctx context.Context) (err error) {
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
 	r.printProgress("reading the workload")
@@ -98,9 +109,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		r.recordFailure(err)
 	}
-	r.manifest.ShardCount, r.manifest.End = config.getShardCount(), clock.Now()
-	r.manifest.DedicatedShardCount = config.getDedicatedShardCount()
-	r.manifest.TimeBoundFactor, r.manifest.Settings = config.TimeBoundFactor, r.listSettings()
+	r.manifest.ShardCount, r.manifest.End = r.config.getShardCount(), clock.Now()
+	r.manifest.DedicatedShardCount = r.config.getDedicatedShardCount()
+	r.manifest.TimeBoundFactor, r.manifest.Settings = r.config.TimeBoundFactor, r.listSettings()
 	return errors.Join(err, r.writer.Close(r.manifest))
 }
 

@@ -17,10 +17,17 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/topiclog"
 	"norvale.example/fabric/internal/lab/run/changes"
+	"norvale.example/fabric/internal/lab/run/collection"
 )
 
-// topicLogPort is the port on which shard 0 listens.
-const topicLogPort = 7490
+// The ports on which shard 0 listens.
+const (
+	topicLogPort   = 7490
+	collectionPort = 7491
+)
+
+// collectionTimeout is how long shard 0 waits for the other shards to stop their nodes and send their histories.
+const collectionTimeout = 3 * time.Minute
 
 // disconnectTimeout is how long shard 0 waits for the other shards to learn that the run has finished.
 const disconnectTimeout = 30 * time.Second
@@ -31,6 +38,9 @@ type shard struct {
 	topicLog *topiclog.Log
 	// subscriber is nil on shard 0.
 	subscriber *topiclog.Subscriber
+	// collector is nil except on shard 0.
+	collector *collection.Collector
+	tlsConfig *tls.Config
 }
 
 func (r *run) connectShards(ctx context.Context) (err error) {
@@ -41,17 +51,20 @@ func (r *run) connectShards(ctx context.Context) (err error) {
 	if r.shard.machines, err = resolveAddresses(ctx, r.config.Addresses); err != nil {
 		return err
 	}
-	tlsConfig, err := r.newShardTLSConfig()
-	if err != nil {
+	if r.shard.tlsConfig, err = r.newShardTLSConfig(); err != nil {
 		return err
 	}
 	address := netip.AddrPortFrom(r.shard.machines[0], topicLogPort)
 	if r.config.ShardIndex != 0 {
-		r.shard.subscriber = &topiclog.Subscriber{Log: r.shard.topicLog, Address: address, TLSConfig: tlsConfig}
+		r.shard.subscriber = &topiclog.Subscriber{Log: r.shard.topicLog, Address: address, TLSConfig: r.shard.tlsConfig}
 		r.startTask(ctx, r.shard.subscriber.Run)
 		return nil
 	}
-	server, err := topiclog.Serve(r.shard.topicLog, address, tlsConfig, len(r.shard.machines))
+	r.shard.collector, err = collection.Listen(r.shard.getCollectionAddress(), r.shard.tlsConfig, r.config.OutputDirectory, len(r.shard.machines))
+	if err != nil {
+		return err
+	}
+	server, err := topiclog.Serve(r.shard.topicLog, address, r.shard.tlsConfig, len(r.shard.machines))
 	if err != nil {
 		return err
 	}
@@ -61,6 +74,24 @@ func (r *run) connectShards(ctx context.Context) (err error) {
 		server.Shutdown(ctx)
 		return nil
 	})
+	return nil
+}
+
+func (s *shard) getCollectionAddress() netip.AddrPort {
+	return netip.AddrPortFrom(s.machines[0], collectionPort)
+}
+
+// collectHistories sends this shard's history to shard 0, or on shard 0 waits for those of the others.
+func (r *run) collectHistories(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
+	defer cancel()
+	switch {
+	case r.shard.collector != nil:
+		r.printProgress("waiting for the histories of the other shards")
+		return r.shard.collector.Wait(ctx)
+	case r.shard.subscriber != nil:
+		return collection.Send(ctx, r.shard.getCollectionAddress(), r.shard.tlsConfig, r.config.OutputDirectory, r.config.ShardIndex)
+	}
 	return nil
 }
 

@@ -122,17 +122,3 @@ func readSize(pid int, usage *history.Usage) error {
 	usage.PeakRSS, usage.PSS, usage.ThreadCount = status.VmHWM, memory.Pss, statistics.NumThreads
 	return errors.Join(statisticsErr, statusErr, memoryErr)
 }
-
-// cpuTimes holds the seconds of all processors since boot.
-type cpuTimes struct{ stolen, total float64 }
-
-func readCPUTimes() cpuTimes {
-	fileSystem, _ := procfs.NewDefaultFS() // The overflow monitor reports the error.
-	statistics, _ := fileSystem.Stat()
-	t := statistics.CPUTotal
-	return cpuTimes{t.Steal, t.User + t.Nice + t.System + t.Idle + t.Iowait + t.IRQ + t.SoftIRQ + t.Steal}
-}
-
-func (t cpuTimes) getStealShare(start cpuTimes) float64 {
-	return (t.stolen - start.stolen) / max(t.total-start.total, 1)
-}
