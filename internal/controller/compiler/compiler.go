@@ -65,8 +65,10 @@ func New(state *intent.State) *Compiler {
 
 func appendAllEntries(entries []flowtable.Entry, state *intent.State, network *intent.Network) []flowtable.Entry {
 	entries = append(entries, encodeNetwork(network))
-	for _, encoder := range entryEncoders[flowtable.KindNetwork+1:] {
-		entries = encoder.appendAll(entries, state, network.ID)
+	for _, encoder := range entryEncoders {
+		if encoder.appendAll != nil {
+			entries = encoder.appendAll(entries, state, network.ID)
+		}
 	}
 	return entries
 }

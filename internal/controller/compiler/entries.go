@@ -18,6 +18,10 @@ var entryEncoders = [...]entryEncoder{
 	flowtable.KindPort: newRecordEncoder(encodePort),
 	flowtable.KindPeer: {appendPeers, encodeChangedPeer},
 	flowtable.KindRule: {appendRules, encodeChangedRule},
+	// Only the provider's segments have these.
+	flowtable.KindGateway: {},
+	flowtable.KindPool:    {},
+	flowtable.KindMapping: {},
 }
 
 // newRecordEncoder returns the encoder of a kind that has a table in each network. encode returns "" for a record without an entry.

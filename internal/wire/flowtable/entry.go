@@ -16,13 +16,22 @@ const (
 	KindPort
 	KindPeer
 	KindRule
+	// These need feature level 4.
+	KindGateway
+	KindPool
+	KindMapping
 	kindCount
 )
 
 // KindCount is the number of kinds.
 const KindCount = int(kindCount)
 
-func (k Kind) String() string { return [kindCount]string{"network", "port", "peer", "rule"}[k] }
+var kindNames = [kindCount]string{
+	KindNetwork: "network", KindPort: "port", KindPeer: "peer", KindRule: "rule",
+	KindGateway: "gateway", KindPool: "pool", KindMapping: "mapping",
+}
+
+func (k Kind) String() string { return kindNames[k] }
 
 // A Key identifies an entry within its segment. ID is the id of the network
 // itself, the port, the peer network or the rule.
@@ -43,7 +52,7 @@ func (d *decoder) readKey() Key {
 	return Key{Kind: Kind(d.readBounded(uint64(kindCount - 1))), ID: d.readUvarint()}
 }
 
-// An Entry is the canonical encoding of a Network, Port, Peer or Rule: its key,
+// An Entry is the canonical encoding of a value of one kind, such as a Port: its key,
 // then its fields in a fixed order. A later format appends fields.
 type Entry string
 
@@ -67,7 +76,7 @@ func (e Entry) Key() Key {
 	return key
 }
 
-// Decode returns the entry as a Network, Port, Peer or Rule.
+// Decode returns the entry as the type that its kind names, such as Port.
 func (e Entry) Decode() (any, error) {
 	if err := e.validate(); err != nil {
 		return nil, err
@@ -81,6 +90,12 @@ func (e Entry) Decode() (any, error) {
 		return e.decodePeer(), nil
 	case KindRule:
 		return e.decodeRule(), nil
+	case KindGateway:
+		return e.decodeGateway(), nil
+	case KindPool:
+		return e.decodePool(), nil
+	case KindMapping:
+		return e.decodeMapping(), nil
 	default:
 		return nil, fmt.Errorf("entries of kind %d have no decoder", e.Key().Kind)
 	}
@@ -98,6 +113,12 @@ func (e Entry) validate() error {
 		fields.readPrefixes()
 	case KindRule:
 		fields.readRule(key.ID)
+	case KindGateway:
+		fields.readWholeBinding()
+	case KindPool:
+		fields.readPrefix()
+	case KindMapping:
+		fields.skipMapping(key.ID)
 	default:
 		fields.fail("the kind has no decoder")
 	}

@@ -13,6 +13,9 @@ const (
 	// These need feature level 3.
 	tagTunnelMTUs
 	tagMoves
+	// These need feature level 4.
+	tagPublicAddress
+	tagPortBlock
 )
 
 // maxEarlierBindingCount bounds Port.EarlierBindings.
@@ -58,7 +61,7 @@ func (p *Port) appendExtensions(buffer []byte) []byte {
 	if p.PreviousBinding.HostID != 0 {
 		buffer = appendFormerBinding(append(buffer, tagPreviousBinding), p.PreviousBinding)
 	}
-	return p.appendLevel3Extensions(buffer)
+	return p.Outside.appendExtensions(p.appendLevel3Extensions(buffer))
 }
 
 func (p *Port) appendLevel3Extensions(buffer []byte) []byte {
@@ -124,6 +127,15 @@ func (d *decoder) readMoves() (moveCount uint64, earlier []Binding) {
 		}
 	}
 	return moveCount, earlier
+}
+
+func (d *decoder) skipMoves() {
+	if d.readTag(tagMoves) {
+		d.readUvarint()
+		for range d.readBounded(maxEarlierBindingCount) {
+			d.readFormerBinding()
+		}
+	}
 }
 
 // skipLevel2Extensions returns a decoder of the other extensions.

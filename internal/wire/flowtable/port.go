@@ -49,7 +49,8 @@ type Port struct {
 	// EarlierBindings are the hosts before that one, the latest first. They hold the entries if the port moved on before a pull.
 	EarlierBindings []Binding `json:"earlier_bindings,omitempty"`
 	// MoveCount is the number of times that the port has left a host. A host that missed its departure and return sees a change.
-	MoveCount uint64 `json:"move_count,omitzero"`
+	MoveCount uint64        `json:"move_count,omitzero"`
+	Outside   OutsideAccess `json:"outside,omitzero"`
 }
 
 // Encode returns the port's entry.
@@ -93,7 +94,8 @@ func (d *decoder) skipPort() {
 	d.readLimits()
 	d.readPreviousBinding()
 	d.readTunnelMTUs()
-	d.readMoves()
+	d.skipMoves()
+	d.readOutsideAccess()
 	for address := range endpoint.iterateAddresses {
 		if !address.IsValid() {
 			d.fail("port address length is not 4 or 16")
@@ -110,6 +112,7 @@ func (e Entry) decodePort() Port {
 		port.Bindings[index].TunnelMTU = endpoint.GetTunnelMTUs()[index]
 	}
 	port.MoveCount, port.EarlierBindings = endpoint.GetMoves()
+	port.Outside = endpoint.GetOutsideAccess()
 	for address := range endpoint.iterateAddresses {
 		port.Addresses = append(port.Addresses, address)
 	}
