@@ -1,5 +1,7 @@
 package conntrack
 
+import "norvale.example/fabric/internal/wire/flowtable"
+
 // ageTolerance is the error of a comparison between two hosts' ages, each of which is a difference of whole seconds.
 const ageTolerance = 2
 
@@ -22,10 +24,14 @@ type Entry struct {
 	HasFIN [2]bool
 	// WasReversed is wasReversed. It is false for TCP.
 	WasReversed bool
+	// PublicPort replaces the initiator's transport port if the responder is behind a shared address. Otherwise it is 0.
+	PublicPort uint16
 }
 
-// IsValid reports whether the state is possible for the protocol.
-func (e *Entry) IsValid() bool { return isValidState(e.Protocol, e.TCPState) }
+// IsValid reports whether the state is possible for the protocol, and the initiator is not behind a shared address.
+func (e *Entry) IsValid() bool {
+	return isValidState(e.Protocol, e.TCPState) && !flowtable.IsSharedID(e.SourcePortID)
+}
 
 // IsClosed reports whether a TCP connection has had two FINs or a reset.
 func (e *Entry) IsClosed() bool { return e.TCPState.isClosed() }
@@ -67,7 +73,7 @@ func (r *record) export(now Seconds) Entry {
 		IsReplied: r.flags.has(isReplied), IsCut: r.flags.has(isCut), IsProvisional: r.flags.has(isProvisional),
 		TCPState: r.tcpState, TCPOptions: [2]TCPOptions{r.sides[initiator].options, r.sides[responder].options},
 		HasSYN: r.flags.has(hasSYN), SYNEnd: r.synEnd, HasFIN: [2]bool{r.flags.has(hasInitiatorFIN), r.flags.has(hasResponderFIN)},
-		WasReversed: r.isReversed(),
+		WasReversed: r.isReversed(), PublicPort: r.publicPort,
 	}
 }
 
@@ -114,6 +120,9 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	if !hasCopy && entry.ExpiresIn == 0 && entry.IsClosed() {
 		return
 	}
+	if entry.isShared() && !hasCopy && entry.PublicPort == 0 || entry.PublicPort != 0 && !s.releasePublicPortFor(entry, now) {
+		return
+	}
 	// The initiator's host has a copy of each open connection, or gets one from the initiator's former host.
 	mayBeClosed := source.IsLate || source.IsResponderCopy && s.table.heldPorts.containsPort(entry.SourcePortID)
 	if source.IsEarlierHost {
@@ -150,6 +159,9 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	current.mergeUncertainty(isUnverified, entry.IsUnverified || entry.IsProvisional || mayBeClosed && entry.TCPState >= TCPEstablished)
 	isAdvanced := current.getExpiry() == 0 ||
 		getMergeRank(entry.TCPState, entry.IsReplied) > getMergeRank(current.tcpState, current.flags.has(isReplied))
+	if isAdvanced && entry.PublicPort != 0 {
+		s.setPublicPort(index, entry.PublicPort) // The remote end has answered this one.
+	}
 	if isAdvanced {
 		current.adoptEntry(entry, now)
 	} else if source.HasUnseenPackets && current.isTCP() {

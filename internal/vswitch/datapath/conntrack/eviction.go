@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"norvale.example/fabric/internal/vswitch/datapath/fairshare"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 const (
@@ -86,6 +87,13 @@ func (s *shard) reclaimAnyExpired(now Seconds) (hasRemoved bool) {
 
 // evictFor frees a record of a full table for portID.
 func (s *shard) evictFor(portID uint64) bool {
+	for flooded := range s.floodedAccounts {
+		if victim := selectFloodEntry(flooded); victim != noRecord {
+			s.remove(victim)
+			return true
+		}
+		delete(s.floodedAccounts, flooded)
+	}
 	own, largest := s.ledger.GetAccount(portID), s.ledger.SelectVictim()
 	if largest == nil {
 		return false
@@ -96,6 +104,16 @@ func (s *shard) evictFor(portID uint64) bool {
 	}
 	s.remove(victim)
 	return true
+}
+
+// selectFloodEntry returns the oldest closed or unanswered entry of owner, if it has floodEntryCount of that class.
+func selectFloodEntry(owner *account) recordIndex {
+	for _, list := range owner.Value.lists[:classUnanswered+1] {
+		if list.length >= floodEntryCount {
+			return list.oldest
+		}
+	}
+	return noRecord
 }
 
 // selectOldest returns the least recently used entry of the first class that has its minimum share.
@@ -150,6 +168,12 @@ func (s *shard) addToAccount(index recordIndex, tenantID uint64) {
 	added.class = added.getClass()
 	s.attach(&owner.Value.lists[added.class], index)
 	s.countEntry(owner, added.class, 1)
+	if flowtable.IsOutsideID(added.key.SourcePortID) && selectFloodEntry(owner) != noRecord {
+		if s.floodedAccounts == nil {
+			s.floodedAccounts = make(map[*account]struct{})
+		}
+		s.floodedAccounts[owner] = struct{}{}
+	}
 }
 
 func (s *shard) removeFromAccount(index recordIndex) {
@@ -162,6 +186,7 @@ func (s *shard) removeFromAccount(index recordIndex) {
 	s.countEntry(owner, removed.class, -1)
 	if owner.Size() == 0 {
 		s.ledger.CloseAccount(owner)
+		delete(s.floodedAccounts, owner)
 		s.table.usages.release(removed.key.SourcePortID)
 	}
 }

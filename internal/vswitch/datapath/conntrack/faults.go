@@ -65,6 +65,7 @@ func (s *shard) discardIndex(tenantIDs map[uint64]uint64) {
 		tenantIDs[portID] = max(tenantIDs[portID], tenantID)
 	}
 	s.owned, s.freeList, s.ledger = nil, noRecord, fairshare.Ledger[portEntries]{}
+	s.publicPorts, s.floodedAccounts = nil, nil
 }
 
 func (s *storage) moveToMemory(fault error) {

@@ -1,6 +1,11 @@
 package conntrack
 
-import "sync"
+import (
+	"sync"
+
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
 
 // heldPorts has the ports for which this host holds entries: the local ones, and those that left without their entries.
 type heldPorts struct {
@@ -46,6 +51,7 @@ func (h *heldPorts) markRemoteEnd(r *record) {
 }
 
 // ListHeldEnds returns each direction of a live entry for whose source the entry was held, without protocol and transport ports.
+// An outside end is never a source, and has no address.
 func (t *Table) ListHeldEnds(now Seconds) map[Key]bool {
 	pairs := make(map[Key]bool)
 	t.visitAll(0, func(s *shard, index recordIndex) {
@@ -56,11 +62,20 @@ func (t *Table) ListHeldEnds(now Seconds) map[Key]bool {
 		pair := current.key
 		pair.Protocol, pair.SourcePort, pair.DestinationPort = 0, 0, 0
 		if !current.flags.has(isInitiatorRemote) {
-			pairs[pair] = true
+			addHeldEnd(pairs, pair)
 		}
 		if !current.flags.has(isResponderRemote) {
-			pairs[pair.Reverse()] = true
+			addHeldEnd(pairs, pair.Reverse())
 		}
 	})
 	return pairs
+}
+
+func addHeldEnd(pairs map[Key]bool, pair Key) {
+	if flowtable.IsOutsideID(pair.DestinationPortID) {
+		pair.DestinationIP = packet.Address{}
+	}
+	if !flowtable.IsOutsideID(pair.SourcePortID) {
+		pairs[pair] = true
+	}
 }

@@ -25,6 +25,10 @@ type shard struct {
 	// cleanAt is the last time at which no account had an expired entry.
 	cleanAt Seconds
 	ledger  fairshare.Ledger[portEntries]
+	// publicPorts has the entries with a public port.
+	publicPorts map[publicKey]recordIndex
+	// floodedAccounts has the accounts of public addresses that had an outside flood at their last insertion.
+	floodedAccounts map[*account]struct{}
 }
 
 func (s *shard) getBucket(hash uint32) *recordIndex {
@@ -108,11 +112,13 @@ func (s *shard) link(index recordIndex, tenantID uint64) {
 		s.splitBucket()
 	}
 	s.addToChain(index)
+	s.setPublicPort(index, s.records[index].publicPort)
 }
 
 func (s *shard) remove(index recordIndex) {
 	removed := &s.records[index]
 	removed.expiresAt.Store(0)
+	s.setPublicPort(index, 0)
 	link := s.getBucket(removed.hash)
 	for *link != index {
 		if *link == noRecord {

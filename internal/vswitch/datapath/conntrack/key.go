@@ -56,7 +56,11 @@ type hashSeed [4]uint64
 // getHash is equal for both directions. hash/maphash was slower: see journal/tcp-tracking.md.
 func (k *Key) getHash(seed *hashSeed) uint32 {
 	sum := seed.hashEnd(k.SourcePortID, k.SourceIP, k.SourcePort) + seed.hashEnd(k.DestinationPortID, k.DestinationIP, k.DestinationPort)
-	return uint32(mixWords(sum, uint64(k.Protocol)^seed[3]))
+	hash := uint32(mixWords(sum, uint64(k.Protocol)^seed[3]))
+	if k.isShared() {
+		return k.colocateSharedEntries(hash, seed)
+	}
+	return hash
 }
 
 func (s *hashSeed) hashEnd(portID uint64, address packet.Address, port uint16) uint64 {

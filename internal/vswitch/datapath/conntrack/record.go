@@ -44,8 +44,10 @@ type record struct {
 	pendingSYN pendingSYN // 144
 	// openedAt is Entry.OpenedAt.
 	openedAt Microseconds // 152
+	// publicPort is Entry.PublicPort.
+	publicPort uint16 // 156
 	// The rest is zero.
-	_ [36]byte // 156
+	_ [34]byte // 158
 }
 
 type recordFlags uint16

@@ -2,10 +2,12 @@
 // nf_conntrack does with nf_conntrack_tcp_loose=0. It stores no verdicts.
 //
 // Invariants:
-//   - A packet that the rules allow in its own direction passes, unless it exceeds a port's Limits.
+//   - A packet that the rules allow in its own direction passes, unless it exceeds a port's Limits, or needs a public port and gets none.
 //   - Only such a packet creates an entry, and for TCP only a SYN.
 //   - An entry is charged to its initiator's port and tenant. A new entry evicts one of the
 //     same port or, in a full table, one of the largest port of the largest tenant.
+//   - The initiator of a connection from outside is the port's public address. A full table first evicts a flood of such handshakes.
+//   - No two entries have the same public port toward the same remote end.
 //   - A file-backed table is usable whenever the process is killed.
 //
 // Expiry needs no timer: lookups ignore expired entries, and insertions reclaim them.
@@ -20,6 +22,8 @@ import (
 
 const (
 	maxShardCount = 16
+	// shardMask has the bits of a hash that select the shard.
+	shardMask = 0xff << 24
 	// minShardCapacity keeps a shard large enough to be a fair sample of the tenants' shares.
 	minShardCapacity = 4096
 	// scanBatchSize is the number of records that a scan visits while it holds a lock.
@@ -173,7 +177,7 @@ func (t *Table) Len() (entryCount int) {
 
 // getShard uses the high bits of hash, because the low ones select the bucket.
 func (t *Table) getShard(hash uint32) *shard {
-	return &t.shards[uint64(hash)*uint64(len(t.shards))>>32]
+	return &t.shards[uint64(hash&shardMask)*uint64(len(t.shards))>>32]
 }
 
 func (t *Table) findShard(key *Key) (found *shard, hash uint32) {

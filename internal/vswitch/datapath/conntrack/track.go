@@ -1,6 +1,9 @@
 package conntrack
 
-import "norvale.example/fabric/internal/vswitch/datapath/packet"
+import (
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
 
 // maxExtension is the largest distance between the ends of two parts of one segment.
 const maxExtension = 1 << 16
@@ -28,6 +31,9 @@ type Packet struct {
 	RecordHint uint32
 	// IsInWindow is set by Track for an accepted segment of an established TCP connection.
 	IsInWindow bool
+	// Block is that of the source, if the destination is a shared address. Track then sets PublicPort for a packet that passes.
+	Block      PortBlock
+	PublicPort uint16
 }
 
 // A Verdict says why a packet passes or is dropped.
@@ -41,7 +47,12 @@ const (
 	InvalidReply                       // It would be a reply, but for its TCP flags or sequence numbers.
 	OverRateLimit                      // It would exceed Limits.NewConnectionsPerSecond.
 	OverConnectionLimit                // It would exceed Limits.ConcurrentConnections.
+	PortsExhausted                     // It needs a public port, and its block has none left toward its destination.
+	Untranslatable                     // It needs a public port, and neither has a connection nor can open one.
 )
+
+// IsRefusal reports whether the rules allow the packet, and it is dropped nevertheless.
+func (v Verdict) IsRefusal() bool { return v >= OverRateLimit }
 
 // Passes reports whether the packet is forwarded.
 func (v Verdict) Passes() bool { return v <= AllowedAsReply }
@@ -73,7 +84,11 @@ func (t *Table) Track(p *Packet, now Seconds, changed *Entry) (verdict Verdict, 
 	for {
 		s.accessRecords(func() {
 			var changedIndex recordIndex
-			verdict, changedIndex = s.track(p, hash, now)
+			if flowtable.IsSharedID(p.DestinationPortID) {
+				verdict, changedIndex = s.trackShared(p, hash, now)
+			} else {
+				verdict, changedIndex = s.track(p, hash, now)
+			}
 			current := &s.records[changedIndex]
 			isChanged = changedIndex != noRecord && (p.IsMigrating || current.tcpState.isClosed() && t.mayHaveCopy(current))
 			if isChanged {
@@ -178,10 +193,19 @@ func (s *shard) beginConnection(p *Packet, hash uint32, now Seconds) (Verdict, r
 
 // createEntry inserts the entry of a connection that admitConnection has admitted.
 func (s *shard) createEntry(p *Packet, hash uint32, now Seconds) (Verdict, recordIndex) {
+	var publicPort uint16
+	if flowtable.IsSharedID(p.DestinationPortID) {
+		var verdict Verdict
+		if publicPort, verdict = s.acquirePublicPort(p, now); verdict != Allowed {
+			return verdict, noRecord
+		}
+	}
 	index := s.insert(&p.Key, hash, p.SourceTenantID, now)
 	if index == noRecord {
 		return Allowed, noRecord
 	}
+	p.PublicPort = publicPort
+	s.setPublicPort(index, publicPort)
 	if created := &s.records[index]; created.isTCP() {
 		created.beginTCP(&p.TCP)
 	} else {

@@ -7,6 +7,7 @@ import (
 
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -15,7 +16,8 @@ import (
 //	header:  version(1) kind(1) sequence(8) pullID(2)
 //	entries: the header, and per entry: portIDs(16) addresses(32) ports(4) protocol(1) tcpState(1) flags(1) tcpOptions(2)
 //	         synEnd(4) age(4) expiresIn(4). Other protocols than TCP have the age in microseconds, or 0, as synEnd, and
-//	         WasReversed as the lowest bit of tcpOptions.
+//	         WasReversed as the lowest bit of tcpOptions. Toward a shared address, PublicPort replaces two
+//	         leading zero bytes of the initiator's IPv4-mapped address.
 //	request: the header with tunnelPort in place of pullID, a pki.Grant or nothing, grantSize(1) tableVersion(8) flags(1)
 //	         pullID(2) moveCount(8) requestMarker(4). From the lowest bit, the flags are isFallback and isNotMirroring.
 //	         Release 0.3.0 puts a signature before the grant, which is ignored.
@@ -141,6 +143,9 @@ func (u *update) appendEncoding(buffer []byte) []byte {
 		}
 	}
 	sourceIP, destinationIP := u.SourceIP.ToAddr().As16(), u.DestinationIP.ToAddr().As16()
+	if flowtable.IsSharedID(u.DestinationPortID) {
+		byteOrder.PutUint16(sourceIP[:], u.PublicPort)
+	}
 	buffer = byteOrder.AppendUint64(buffer, u.SourcePortID)
 	buffer = byteOrder.AppendUint64(buffer, u.DestinationPortID)
 	buffer = append(append(buffer, sourceIP[:]...), destinationIP[:]...)
@@ -199,6 +204,9 @@ func parseUpdate(data []byte) (parsed update) {
 		SourcePortID: byteOrder.Uint64(data), DestinationPortID: byteOrder.Uint64(data[8:]),
 		SourceIP: packet.NewAddress([16]byte(data[16:])), DestinationIP: packet.NewAddress([16]byte(data[32:])),
 		SourcePort: byteOrder.Uint16(data[48:]), DestinationPort: byteOrder.Uint16(data[50:]), Protocol: data[52],
+	}
+	if flowtable.IsSharedID(parsed.DestinationPortID) {
+		parsed.PublicPort, parsed.SourceIP = byteOrder.Uint16(data[16:]), packet.MapIPv4([4]byte(data[28:]))
 	}
 	parsed.TCPState = conntrack.TCPState(data[53])
 	for index, isSet := range parsed.listFlags() {

@@ -11,6 +11,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // The first two messages have newUpdate(0x1234, conntrack.TCPEstablished).
@@ -30,6 +31,14 @@ func decodeHex(t testing.TB, text string) []byte {
 func TestMessageFormat(t *testing.T) {
 	sent := message{kind: kindEntries, sequence: 9, updates: []update{newUpdate(0x1234, conntrack.TCPEstablished)}}
 	require.Equal(t, decodeHex(t, entriesMessage), sent.encode())
+}
+
+func TestMessageKeepsPublicPort(t *testing.T) {
+	sent := message{kind: kindEntries, sequence: 9, updates: []update{newUpdate(0x1234, conntrack.TCPEstablished)}}
+	sent.updates[0].DestinationPortID, sent.updates[0].PublicPort = flowtable.NewOutsideID(5, true), 1030
+	actual, ok := parseMessage(sent.encode())
+	require.True(t, ok)
+	require.Equal(t, sent, actual)
 }
 
 func TestSignatureInRequestOfPreviousReleaseIsIgnored(t *testing.T) {

@@ -346,10 +346,14 @@ func (r *Replicator) isLocal(portID uint64) bool {
 }
 
 // GetInitiatorTenantID returns the tenant that table gives for the source of key, or conntrack.UnknownTenantID.
+// A connection from outside is charged to the tenant of its destination.
 func GetInitiatorTenantID(table *flowtable.Table, key *conntrack.Key) uint64 {
 	source, found := table.GetLocalEndpoint(key.SourcePortID)
 	if !found {
 		destination, _ := table.GetLocalEndpoint(key.DestinationPortID)
+		if flowtable.IsOutsideID(key.SourcePortID) {
+			return table.GetTenantID(destination.NetworkID)
+		}
 		source, _ = table.FindEndpoint(destination.NetworkID, key.SourceIP.ToAddr())
 	}
 	if source.ID != key.SourcePortID {
