@@ -23,7 +23,7 @@ func (d *Datapath) openUnderlay() (err error) {
 	d.underlay, err = underlay.Open(underlay.Config{
 		Address: config.TunnelAddress, HolderPath: config.TunnelHolderPath, StoredSocket: d.storedFiles[underlay.DescriptorName],
 		HasPrivilegedSourcePorts: config.HasPrivilegedTunnelPort(), HasGuests: config.EnableTAP, WorkerCount: config.WorkerCount,
-		MTU: config.UnderlayMTU, Devices: config.UnderlayDevices, Logger: config.Logger,
+		MTU: config.UnderlayMTU, Devices: config.UnderlayDevices, ClusterTag: d.clusterTag, Logger: config.Logger,
 	})
 	delete(d.storedFiles, underlay.DescriptorName)
 	return err
@@ -66,7 +66,7 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 			w.counters.add(dropMalformedTunnel, 1)
 		case header.IsProbe():
 			if probe, ok := packet.ParseProbe(payload); ok {
-				w.datapath.underlay.HandleProbe(source.IP, w.receiver.GetDeviceIndex(), probe)
+				w.datapath.underlay.HandleProbe(source, w.receiver.GetDeviceIndex(), probe)
 			} else {
 				w.counters.add(dropUnexpectedControl, 1)
 			}
@@ -84,6 +84,9 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 		case !packet.DecapsulateECN(payload, w.receiver.GetTOS()):
 			w.counters.add(dropCongestion, 1)
 		default:
+			if w.datapath.underlay.IsSwitchPort(source.Port) {
+				w.observer.NoteReceived(source.IP, w.timer.now)
+			}
 			frames = append(frames, inputFrame{data: payload, direction: header.Direction, origin: flowcache.Origin{
 				SourcePortID: header.SourcePortID, DestinationPortID: header.DestinationPortID, TunnelSource: source.IP, IsTunnel: true,
 				IsTunnelPortUnprivileged: !underlay.IsPrivilegedPort(source.Port),
@@ -115,6 +118,7 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flow
 		SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, ClusterTag: w.datapath.clusterTag,
 		Direction: f.direction,
 	}
+	w.observer.NoteSent(remote, w.timer.now)
 	route := w.uplink.SelectRoute(remote, result.Hash, t.selectOuterTOS(f), len(f.data), w.timer.now)
 	reserve := func(length int) []byte {
 		w.counters.add(tunneledPackets, 1)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
+	"norvale.example/fabric/internal/vswitch/datapath/liveness"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/scheduler"
 )
@@ -33,6 +34,7 @@ type worker struct {
 	tapOutput tapOutput
 	cache     *flowcache.Cache
 	counters  counters
+	observer  *liveness.Observer
 
 	scheduler *scheduler.Scheduler
 	sources   sourceTable
@@ -62,8 +64,8 @@ func newWorker(d *Datapath, poller *netio.Poller, tunnelSocket *netio.Socket) (w
 	w = &worker{
 		datapath: d, poller: poller, tunnelSocket: tunnelSocket, uplinkQueues: newUplinkQueues(uplink),
 		scheduler: scheduler.New(), timer: workTimer{readClock: readMonotonicClock},
-		receiver: netio.NewReceiver(),
-		cache:    flowcache.New(flowCacheCapacity / d.config.WorkerCount),
+		receiver: netio.NewReceiver(), observer: d.underlay.Monitor.NewObserver(),
+		cache: flowcache.New(flowCacheCapacity / d.config.WorkerCount),
 	}
 	w.sources = newSourceTable(w.scheduler)
 	w.earlyFrames = make(map[earlyFrameKey]*earlyFrame)

@@ -3,6 +3,7 @@ package packet
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
@@ -92,8 +93,15 @@ func TestProbeFormat(t *testing.T) {
 
 func FuzzParseProbe(f *testing.F) {
 	f.Add(Probe{Length: 100, ID: 7, ReplyPort: GenevePort}.Encode()[TunnelHeaderSize:])
+	status := &ProbeStatus{IsServingGateway: true, ClusterTag: 9, Interval: time.Second, Items: []ProbeItem{{ItemKey{1, 2}, 3}}}
+	f.Add(Probe{IsReply: true, Length: MinProbeLength, ID: 7, Status: status}.Encode()[TunnelHeaderSize:])
 	f.Fuzz(func(t *testing.T, message []byte) {
 		if probe, ok := ParseProbe(message); ok {
+			reparsed, _ := ParseProbe(probe.Encode()[TunnelHeaderSize:])
+			require.Equal(t, probe, reparsed)
+			reply := probe
+			reply.IsReply = true
+			require.LessOrEqual(t, len(reply.Encode()), TunnelHeaderSize+len(message))
 			require.Equal(t, message[:probeSize], probe.Encode()[TunnelHeaderSize:][:probeSize])
 		}
 	})

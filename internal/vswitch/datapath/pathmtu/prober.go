@@ -51,8 +51,6 @@ type Path struct {
 	mtu         atomic.Int32
 	hasAnswered atomic.Bool
 	isMeasured  atomic.Bool
-	// isSilent means that the last measurement got no answer.
-	isSilent atomic.Bool
 	// hasSentRequest exempts the next measurement from the backoff.
 	hasSentRequest     atomic.Bool
 	isRecheckScheduled atomic.Bool
@@ -83,9 +81,6 @@ func (p *Path) updateMTU(routeMTU int) {
 
 // A Prober measures paths. It is safe for concurrent use.
 type Prober struct {
-	// OnSilence, if set before the first measurement, is called when a peer stops answering, or does not answer at first.
-	OnSilence func(peer netio.Address)
-
 	underlay        Underlay
 	sourcePortCount int
 	ctx             context.Context
@@ -256,17 +251,8 @@ func (m *measurement) measurePath() {
 	}
 	// A probe may have caused an ICMP error, after which the kernel fragments the next ones.
 	path.updateMTU(underlay.GetRouteMTU(path.Peer))
-	m.recordSilence()
-}
-
-func (m *measurement) recordSilence() {
-	wasSilent := m.path.isSilent.Swap(!m.hasAnswer)
-	if m.hasAnswer || m.prober.ctx.Err() != nil {
-		return
-	}
-	m.prober.unansweredCount.Add(1)
-	if !wasSilent && m.prober.OnSilence != nil {
-		m.prober.OnSilence(m.path.Peer)
+	if !m.hasAnswer && m.prober.ctx.Err() == nil {
+		m.prober.unansweredCount.Add(1)
 	}
 }
 

@@ -74,19 +74,16 @@ func TestReplyFromAnotherAddressIsIgnored(t *testing.T) {
 	})
 }
 
-func TestSilentPeerIsCountedAndReportedOncePerOutage(t *testing.T) {
+func TestSilentPeerIsCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		underlay, reportCount := newFakeUnderlay(t, 9000), 0
-		underlay.prober.OnSilence = func(netio.Address) { reportCount++ }
-		for outageCount := range 2 {
+		underlay := newFakeUnderlay(t, 9000)
+		for range 2 {
 			initialCount := underlay.prober.CountUnansweredProbes()
 			underlay.linkMTUs = [2]int{1500, 9000}
 			underlay.sendLargePackets(10 * time.Second)
-			require.Equal(t, outageCount, reportCount)
 			require.Equal(t, initialCount, underlay.prober.CountUnansweredProbes())
 			underlay.linkMTUs = [2]int{}
 			underlay.sendLargePackets(10 * time.Second)
-			require.Equal(t, outageCount+1, reportCount)
 			require.Greater(t, underlay.prober.CountUnansweredProbes(), initialCount+1)
 		}
 	})

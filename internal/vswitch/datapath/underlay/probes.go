@@ -1,8 +1,6 @@
 package underlay
 
 import (
-	"net/netip"
-
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
@@ -23,23 +21,36 @@ func (s probeSender) SendProbe(peer netio.Address, sourcePortIndex int, request 
 	_ = s.underlay.sourcePorts[sourcePortIndex].SendTo(request.Encode(), peer) // A failed send is a lost probe.
 }
 
-func (u *Underlay) logSilentPeer(peer netio.Address) {
-	u.config.Logger.Warn("a peer answers no probe; its switch is down, or a firewall drops the UDP port of either tunnel address",
-		"peer", netip.AddrPortFrom(netip.AddrFrom4(peer.IP), peer.Port).String(), "tunnel_address", u.config.Address.String())
+// SendProbe sends from each source port in turn, so that one failed ECMP path fails no check.
+func (u *Underlay) SendProbe(peer netio.Address, probe packet.Probe) {
+	_ = u.sourcePorts[u.probeCount.Add(1)%SourcePortCount].SendTo(probe.Encode(), peer) // A failed send is a lost probe.
 }
 
 // ProbePeer starts a measurement of the path to peer, whose reply also shows the device that the peer's packets use.
 func (u *Underlay) ProbePeer(peer netio.Address) { u.Prober.RefreshPath(u.Prober.GetPath(peer)) }
 
+// IsSwitchPort reports whether a packet from port counts as a switch's where the table does not say what its host uses.
+func (u *Underlay) IsSwitchPort(port uint16) bool {
+	return IsPrivilegedPort(port) || !u.config.HasPrivilegedSourcePorts
+}
+
 // HandleProbe takes a probe that arrived on a device. It answers any sender, because
 // the peer may have a later table. A reply is never larger than its request.
-func (u *Underlay) HandleProbe(sourceIP [4]byte, deviceIndex int, probe packet.Probe) {
-	if !probe.IsReply {
+func (u *Underlay) HandleProbe(source netio.Address, deviceIndex int, probe packet.Probe) {
+	isFromSwitch := u.IsSwitchPort(source.Port) && u.AcceptsSource(source, deviceIndex)
+	peer := netio.Address{IP: source.IP, Port: probe.ReplyPort}
+	switch {
+	case probe.IsReply:
+		isExpected := u.Monitor.HandleReply(source.IP, probe, isFromSwitch) || u.Prober.HandleReply(source.IP, probe)
+		if isExpected && u.filter != nil && len(u.config.Devices) == 0 {
+			u.filter.provenDevices.Store(deviceIndex, true)
+		}
+	case probe.Status != nil:
+		probe.IsReply, probe.Status = true, u.Monitor.AnswerRequest(peer, probe.Status, isFromSwitch)
+		u.SendProbe(peer, probe)
+	default:
 		probe.IsReply = true
-		peer := netio.Address{IP: sourceIP, Port: probe.ReplyPort}
 		u.SendControlDatagram(peer, probe.Encode())
 		u.Prober.HandleRequest(peer)
-	} else if u.Prober.HandleReply(sourceIP, probe) && u.filter != nil && len(u.config.Devices) == 0 {
-		u.filter.provenDevices.Store(deviceIndex, true)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/internal/platform/daemon"
+	"norvale.example/fabric/internal/vswitch/datapath/liveness"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/pathmtu"
 )
@@ -36,7 +37,10 @@ type Config struct {
 	MTU int
 	// Devices, if not empty, replaces the routes as the source of the devices that may carry tunnel packets.
 	Devices []string
-	Logger  *slog.Logger
+	// ClusterTag and OnValueChange are liveness.Config.ClusterTag and OnChange.
+	ClusterTag    uint32
+	OnValueChange func(subjectID uint64)
+	Logger        *slog.Logger
 }
 
 // An Underlay is safe for concurrent use, except as its methods say.
@@ -44,9 +48,11 @@ type Underlay struct {
 	// Worker i reads ReceiveSockets[i].
 	ReceiveSockets []*netio.Socket
 	Prober         *pathmtu.Prober
+	Monitor        *liveness.Monitor
 
 	config      Config
 	sourcePorts []*netio.SourcePort
+	probeCount  atomic.Uint32
 	// initialQdiscDropCount belongs to earlier processes.
 	initialQdiscDropCount uint64
 	// filter is nil unless Config.HasGuests is set.
@@ -65,7 +71,10 @@ func Open(config Config) (*Underlay, error) {
 	u := &Underlay{config: config}
 	u.initialQdiscDropCount = u.CountQdiscDrops()
 	u.Prober = pathmtu.NewProber(probeSender{u}, SourcePortCount)
-	u.Prober.OnSilence = u.logSilentPeer
+	u.Monitor = liveness.NewMonitor(liveness.Config{
+		ClusterTag: config.ClusterTag, TunnelPort: config.Address.Port(), MonitorsTunnels: config.HasGuests,
+		Send: u.SendProbe, OnChange: config.OnValueChange, Logger: config.Logger,
+	})
 	for _, step := range []func() error{u.openReceiveSockets, u.openSourcePorts, u.createFilter} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, u.Close())
@@ -104,6 +113,7 @@ func (u *Underlay) CountQdiscDrops() uint64 {
 // Close closes the sockets. No other call may be in progress.
 func (u *Underlay) Close() error {
 	u.Prober.Close()
+	u.Monitor.Close()
 	var errs []error
 	if u.stopHolderUpdates != nil {
 		u.stopHolderUpdates()
