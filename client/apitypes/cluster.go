@@ -32,6 +32,7 @@ type Replica struct {
 	APIAddress    string `json:"api_address"`
 	PeerAddress   string `json:"peer_address"`
 	SwitchAddress string `json:"switch_address"`
+	Relay         bool   `json:"relay,omitzero" doc:"The replica serves switches and never votes. It requires feature level 4."`
 }
 
 // ReplicaRoleUnreachable is the ReplicaStatus.Role of a replica that did not answer.
@@ -43,7 +44,7 @@ type ReplicaStatus struct {
 	ID    uint64 `json:"id" doc:"Raft id. It changes when the replica rejoins with a new disk; 0 until it first joins."`
 	Voter bool   `json:"voter"`
 
-	Role string `json:"role" doc:"leader, follower, candidate, learner, verifying, joining, storage_failed, stopped or unreachable."`
+	Role string `json:"role" doc:"leader, follower, candidate, learner, relay, verifying, joining, storage_failed, stopped or unreachable."`
 
 	Detail          string `json:"detail,omitzero"`
 	Term            uint64 `json:"term,omitzero"`

@@ -76,6 +76,7 @@ func newJoinCommand(directory *string) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	settings := addSettingsFlags(command)
+	command.Flags().BoolVar(&settings.IsRelay, "relay", false, "add a relay, which serves switches and never votes")
 	newClient := daemon.AddClientFlags(command.Flags(), client.LoadConfigFromEnvironment())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := newClient(command.Context())
@@ -86,8 +87,12 @@ func newJoinCommand(directory *string) *cobra.Command {
 		if err := controller.Join(command.Context(), *directory, *settings, cluster); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Added replica %s. Start it with `fabric-controller run`; it votes once it has caught up.\n",
-			settings.Name)
+		kind, task := "replica", "votes"
+		if settings.IsRelay {
+			kind, task = "relay", "serves switches"
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Added %s %s. Start it with `fabric-controller run`; it %s once it has caught up.\n",
+			kind, settings.Name, task)
 		return nil
 	}
 	return command

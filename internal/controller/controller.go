@@ -152,7 +152,7 @@ func (c *controller) openReplica() (err error) {
 	}
 	c.replica, err = replica.Open(replica.Config{
 		Consensus: consensus.Config{
-			Directory: filepath.Join(c.Directory, ConsensusDirectoryName), Seeds: c.settings.Seeds,
+			Directory: filepath.Join(c.Directory, ConsensusDirectoryName), Seeds: c.settings.Seeds, IsRelay: c.settings.IsRelay,
 			ExpectedVoterCount: c.settings.ExpectedReplicaCount, CompletionIndex: c.settings.CompletionIndex, RequiredPaths: requiredPaths,
 		},
 		Credentials:         c.credentials,
@@ -171,9 +171,14 @@ func (c *controller) openReplica() (err error) {
 	switches := diagnostics.NewClient(c.replica)
 	c.restoreReporter = restore.NewReporter(c.replica, switches, c.credentials)
 	c.monitoringHandler = monitoring.NewHandler(registry, monitoring.Check{Name: "linearizable_read", Run: c.checkReady})
+	var hostRegisterer prometheus.Registerer = registry
+	var voterTransport http.RoundTripper
+	if c.settings.IsRelay { // It learns of the other relays' acknowledgments late, so only the voters export the metrics of hosts.
+		hostRegisterer, voterTransport = nil, c.newVoterTransport()
+	}
 	c.apiHandler = api.NewHandler(api.Config{
 		Replica:             c.replica,
-		Status:              status.NewReader(c.replica, registry),
+		Status:              status.NewReader(c.replica, hostRegisterer),
 		Diagnostics:         switches,
 		Restore:             c.restoreReporter,
 		Authority:           c.authority,
@@ -183,6 +188,7 @@ func (c *controller) openReplica() (err error) {
 		SoftwareVersion:     daemon.Version,
 		Monitoring:          c.monitoringHandler,
 		Console:             console.NewHandler(),
+		VoterTransport:      voterTransport,
 		Registerer:          registry,
 		Logger:              c.Logger,
 	})
@@ -226,7 +232,7 @@ func (c *controller) signOwnCertificate(_ context.Context, requestPEM []byte) ([
 	return c.authority.SignRequest(requestPEM, subject)
 }
 
-// maintainSeeds copies the members' peer addresses into the settings file, where a replica that has lost its
+// maintainSeeds copies the voters' peer addresses into the settings file, where a replica that has lost its
 // consensus directory finds them. It also stores when the cluster reached its expected size.
 func (c *controller) maintainSeeds(ctx context.Context) {
 	settings := c.settings
@@ -237,7 +243,7 @@ func (c *controller) maintainSeeds(ctx context.Context) {
 		case <-ticks:
 		}
 		var seeds []string
-		for _, member := range c.replica.Consensus().GetMembers() {
+		for _, member := range c.replica.Consensus().GetMembership().ListNonRelays() {
 			seeds = append(seeds, member.PeerAddress)
 		}
 		completionIndex := settings.CompletionIndex

@@ -5,12 +5,14 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/api"
 	"norvale.example/fabric/internal/platform/daemon"
+	"norvale.example/fabric/internal/platform/tcp"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	maxIdleConnectionCount = 2048
 	// drainTimeout is the time that requests in progress get at shutdown.
 	drainTimeout = time.Second
+	// voterPingTimeout ends a relay's silent connection to a voter's API.
+	voterPingTimeout = 5 * time.Second
 )
 
 func newAPIServer(handler http.Handler) *http.Server {
@@ -38,6 +42,17 @@ func newAPIServer(handler http.Handler) *http.Server {
 		ReadTimeout:       api.TransferTimeout,
 		WriteTimeout:      api.TransferTimeout,
 		IdleTimeout:       idleTimeout,
+	}
+}
+
+// newVoterTransport returns the client with which a relay forwards API requests.
+func (c *controller) newVoterTransport() http.RoundTripper {
+	return &http.Transport{
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return tcp.GetNetwork(c.Network).Dial(ctx, address, tcp.DialOptions{})
+		},
+		TLSClientConfig: c.credentials.NewClientConfig(), TLSHandshakeTimeout: readHeaderTimeout, ForceAttemptHTTP2: true, DisableCompression: true,
+		IdleConnTimeout: idleTimeout / 2, HTTP2: &http.HTTP2Config{SendPingTimeout: voterPingTimeout, PingTimeout: voterPingTimeout},
 	}
 }
 

@@ -103,7 +103,7 @@ func createCluster(directory string, settings Settings, cluster newCluster) erro
 }
 
 // Join registers a replica with a running cluster and prepares its data directory. The replica catches up
-// and becomes a voter when it first runs. cluster must have an administrator token.
+// when it first runs, and then votes unless it is a relay. cluster must have an administrator token.
 func Join(ctx context.Context, directory string, settings Settings, cluster *client.Client) error {
 	if err := settings.validate(); err != nil {
 		return err
@@ -117,6 +117,7 @@ func Join(ctx context.Context, directory string, settings Settings, cluster *cli
 		APIAddress:    member.APIAddress,
 		PeerAddress:   member.PeerAddress,
 		SwitchAddress: member.SwitchAddress,
+		Relay:         member.Relay,
 	})
 	if err != nil {
 		return fmt.Errorf("add replica %q: %w", settings.Name, err)

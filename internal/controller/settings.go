@@ -49,7 +49,9 @@ type Settings struct {
 	SwitchIP netip.Addr `json:"switch_ip,omitzero"`
 	// DNSNames are further names or addresses for which the API's certificate is valid.
 	DNSNames []string `json:"dns_names"`
-	// Seeds are the peer addresses of the last known members.
+	// IsRelay marks a replica that serves switches and never votes.
+	IsRelay bool `json:"relay,omitzero"`
+	// Seeds are the peer addresses of the last known members, except relays.
 	Seeds []string `json:"seeds"`
 	// ExpectedReplicaCount, if above 1, makes the first replica refuse requests until the cluster has had that many voters.
 	ExpectedReplicaCount int `json:"expected_replicas,omitzero"`
@@ -104,6 +106,7 @@ func (s Settings) getMember() consensus.Member {
 		APIAddress:    netip.AddrPortFrom(s.Address, s.APIPort).String(),
 		PeerAddress:   netip.AddrPortFrom(s.Address, s.PeerPort).String(),
 		SwitchAddress: netip.AddrPortFrom(cmp.Or(s.SwitchIP, s.Address), s.SwitchPort).String(),
+		Relay:         s.IsRelay,
 	}
 }
 

@@ -29,6 +29,8 @@ type addressFile struct {
 	FormatVersion int            `json:"format_version"`
 	TunnelAddress netip.AddrPort `json:"tunnel_address,omitzero"`
 	Controllers   []string       `json:"controllers"`
+	// FallbackControllers are the voters of a cluster with relays.
+	FallbackControllers []string `json:"fallback_controllers,omitempty"`
 	// TunnelAddressChecksum is optional. It detects damage that leaves a well-formed address.
 	TunnelAddressChecksum uint32 `json:"tunnel_address_checksum,omitzero"`
 	// EnrollmentID is random. It is empty if an earlier release enrolled the host.
@@ -150,12 +152,14 @@ func findTunnelAddress(table *flowtable.Table) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-func (s *addressSet) saveReplicas(addresses []string) {
+func (s *addressSet) saveReplicas(addresses, fallbackAddresses []string) {
 	isNew := func(address string) bool {
 		return !slices.Contains(s.config.ReplicaAddresses, address) && !slices.Contains(s.saved.Controllers, address)
 	}
 	isRemoved := func(address string) bool { return !slices.Contains(addresses, address) }
-	isUnchanged := !slices.ContainsFunc(addresses, isNew) && !slices.ContainsFunc(s.saved.Controllers, isRemoved)
+	isUnchanged := !slices.ContainsFunc(addresses, isNew) && !slices.ContainsFunc(s.saved.Controllers, isRemoved) &&
+		slices.Equal(fallbackAddresses, s.saved.FallbackControllers)
+	s.saved.FallbackControllers = fallbackAddresses
 	if !isUnchanged || cmp.Or(s.config.Datapath.TunnelAddress, s.saved.TunnelAddress) != s.tunnelAddress {
 		s.saveFile(addresses)
 	}

@@ -85,7 +85,7 @@ func TestSavedAddressesReplaceADamagedEnrolledFile(t *testing.T) {
 	enrolled := readEnrollment(config.CredentialsDirectory)
 	addresses, err := loadAddresses(config, enrolled, flowtable.NewTable(1))
 	require.NoError(t, err)
-	addresses.saveReplicas(enrolled.addresses.Controllers)
+	addresses.saveReplicas(enrolled.addresses.Controllers, nil)
 
 	require.NoError(t, os.Truncate(filepath.Join(config.CredentialsDirectory, addressFileName), 0))
 	addresses, err = loadAddresses(config, readEnrollment(config.CredentialsDirectory), flowtable.NewTable(1))

@@ -165,6 +165,7 @@ func (h *host) buildAgentConfig(config Config) agent.Config {
 	return agent.Config{
 		ReplicaAddresses:        h.addresses.replicas,
 		FormerReplicaAddresses:  h.addresses.formerReplicas,
+		FallbackAddresses:       h.addresses.saved.FallbackControllers,
 		UseStaticReplicas:       config.UseStaticReplicas,
 		SaveReplicaAddresses:    h.addresses.saveReplicas,
 		Dial:                    NewDialer(tcp.System, config.Datapath.TunnelAddress.Addr(), h.enrollment.newTLSConfig),

@@ -104,9 +104,9 @@ func TestReplicasThatJoinedLaterSurviveARestart(t *testing.T) {
 		require.NoError(t, err)
 		return addresses
 	}
-	load().saveReplicas([]string{"a:1"})
+	load().saveReplicas([]string{"a:1"}, nil)
 	require.NoFileExists(t, filepath.Join(config.StateDirectory, addressFileName))
-	load().saveReplicas([]string{"b:1"})
+	load().saveReplicas([]string{"b:1"}, nil)
 	require.Equal(t, []string{"a:1", "b:1"}, load().replicas)
 	config.UseStaticReplicas = true
 	require.Equal(t, []string{"a:1"}, load().replicas)

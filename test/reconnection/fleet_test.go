@@ -149,7 +149,7 @@ func getSwitchAddress(replica *controllertest.Replica) string {
 
 func (f *fleet) startHost(h *host) {
 	config := agent.Config{
-		SaveReplicaAddresses: func([]string) {}, Dial: vswitch.NewDialer(h, h.ip, h.newTLSConfig), TunnelPort: tunnelPort,
+		SaveReplicaAddresses: func(_, _ []string) {}, Dial: vswitch.NewDialer(h, h.ip, h.newTLSConfig), TunnelPort: tunnelPort,
 		Store: h, Stored: h.stored, StoredTableTimeout: time.Second, Forwarder: h, Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, replica := range f.Replicas {

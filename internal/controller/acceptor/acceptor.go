@@ -69,6 +69,8 @@ type Process struct {
 	GetDescriptorLimit func() int
 	// IsStarting reports whether the replica is loading a state with which it expects to be current. Handshakes would delay that.
 	IsStarting func() bool
+	// HasRelays reports whether the replica is a voter that hears a relay.
+	HasRelays func() bool
 	// GetStartupDone returns a channel that is closed when the replica begins its wait for commit proofs, or needs none.
 	GetStartupDone func() <-chan struct{}
 }
@@ -102,7 +104,7 @@ type Acceptor struct {
 
 // New returns an acceptor without connections.
 func New(config Config) *Acceptor {
-	a := &Acceptor{config: config, currency: currencyMonitor{replica: config.Replica, isStarting: config.IsStarting}}
+	a := &Acceptor{config: config, currency: currencyMonitor{replica: config.Replica, isStarting: config.IsStarting, hasRelays: config.HasRelays}}
 	a.sampleLimiter = rate.NewLimiter(rate.Every(sampleInterval), sampleBurstCount)
 	if config.GetDescriptorLimit == nil {
 		a.config.GetDescriptorLimit = getProcessDescriptorLimit
@@ -213,6 +215,13 @@ func (a *Acceptor) GetStandbyDelay() time.Duration {
 func (a *Acceptor) CountStreams() int {
 	counts, _ := a.descriptors.getUsage()
 	return counts[classHandshake] + counts[classStream]
+}
+
+// GetStreamCapacity returns the most streams that the budget of descriptors admits.
+func (a *Acceptor) GetStreamCapacity() int {
+	a.descriptors.mutex.Lock()
+	defer a.descriptors.mutex.Unlock()
+	return a.descriptors.getCapacity()
 }
 
 // scheduleRetry returns when a refused switch should dial this replica again. The more are refused, the longer each waits.

@@ -13,6 +13,8 @@ const (
 	// settlingDelay is how long a replica that has caught up still defers those switches. After a stall of the whole cluster,
 	// their own replicas use that time to show that they are current too.
 	settlingDelay = 300 * time.Millisecond
+	// RelayPrecedence replaces settlingDelay on a voter with relays, which become current after it.
+	RelayPrecedence = 3 * time.Second
 )
 
 // A gate blocks its waiters while it is closed. The zero value is open.
@@ -30,11 +32,12 @@ func (g *gate) setOpen(isOpen bool) {
 
 // A currencyMonitor tells which switches this replica should take.
 type currencyMonitor struct {
-	replica    Replica
-	isStarting func() bool
+	replica               Replica
+	isStarting, hasRelays func() bool
 
-	mutex   sync.Mutex
-	lagTime time.Time // When the replica was last seen to lag.
+	mutex         sync.Mutex
+	lagTime       time.Time // When the replica was last seen to lag.
+	prefersRelays bool
 	// started is open for switches without a stream, and current for all.
 	started, current gate
 }
@@ -42,8 +45,10 @@ type currencyMonitor struct {
 // pollStartup is separate from getGate, because isStarting may take the lock of Raft.
 func (m *currencyMonitor) pollStartup() {
 	isStarting := m.isStarting != nil && m.isStarting()
+	hasRelays := m.hasRelays != nil && m.hasRelays()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.prefersRelays = hasRelays
 	m.started.setOpen(!isStarting)
 }
 
@@ -56,7 +61,7 @@ func (m *currencyMonitor) getGate(hasStream bool) <-chan struct{} {
 	if isLagging {
 		m.lagTime = now
 	}
-	m.current.setOpen(now.Sub(m.lagTime) >= settlingDelay)
+	m.current.setOpen(now.Sub(m.lagTime) >= RelayPrecedence || now.Sub(m.lagTime) >= settlingDelay && !m.prefersRelays)
 	if hasStream {
 		return m.current.opened
 	}

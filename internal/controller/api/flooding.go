@@ -24,7 +24,7 @@ func (s *server) shareFloodingTenants() {
 		}
 	})
 	s.throttle.ReportFlooding = func(tenant string) {
-		for _, member := range s.Replica.Consensus().GetMembers() {
+		for _, member := range s.Replica.Consensus().GetMembership().ListNonRelays() {
 			if member.Name != peers.Name() { // A lost report is repeated for as long as the tenant floods.
 				peers.Send(member.Name, transport.KindFloodingTenants, append([]byte{floodingReportFormat}, tenant...))
 			}

@@ -41,7 +41,7 @@ func (s *server) queryPeersForToken(r *request) error {
 	ctx, cancel := peers.WithCallTimeout(context.WithoutCancel(r.Context()), peerTokenTimeout)
 	defer cancel()
 	var calls errgroup.Group
-	for _, member := range s.Replica.Consensus().GetMembers() {
+	for _, member := range s.Replica.Consensus().GetMembership().ListNonRelays() {
 		if member.Name == peers.Name() || !peers.IsResponsive(member.Name) {
 			continue
 		}

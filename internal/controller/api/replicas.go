@@ -57,7 +57,7 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 	ctx, cancel := node.WithCommitTimeout(r.Context(), quorumTimeout, 1)
 	defer cancel()
 	member := consensus.Member{
-		Name: body.Name, APIAddress: body.APIAddress, PeerAddress: body.PeerAddress, SwitchAddress: body.SwitchAddress,
+		Name: body.Name, APIAddress: body.APIAddress, PeerAddress: body.PeerAddress, SwitchAddress: body.SwitchAddress, Relay: body.Relay,
 	}
 	err := node.AddMember(ctx, member, s.getReplacedIndex(r), func() error {
 		if err := cmp.Or(s.confirmToken(r), s.checkRequestAge(r)); err != nil { // checkNewReplica can wait for other replicas.
@@ -79,7 +79,7 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 			"replica %q was added, but gets no credentials: %v", body.Name, err)
 	}
 	admission := client.ReplicaAdmission{Authority: string(s.Authority.CertificatePEM()), AuthorityKey: string(s.Authority.KeyPEM())}
-	for _, member := range node.GetMembers() {
+	for _, member := range node.GetMembership().ListNonRelays() {
 		admission.PeerAddresses = append(admission.PeerAddresses, member.PeerAddress)
 	}
 	return admission, nil
@@ -99,6 +99,9 @@ func (s *server) checkNewReplica(ctx context.Context, replica client.Replica) er
 			return newFieldProblem(field.name, "invalid value %.100q, expected IP:port", field.address)
 		}
 	}
+	if err := s.checkRelayLevel(ctx, replica); err != nil {
+		return err
+	}
 	for _, existing := range s.listReplicas(s.Replica.Consensus().GetMembership()) {
 		if existing.Name != replica.Name {
 			continue
@@ -109,6 +112,22 @@ func (s *server) checkNewReplica(ctx context.Context, replica client.Replica) er
 		}
 	}
 	return nil
+}
+
+// checkRelayLevel refuses a relay while a replica of 0.3.0 may run, which would promote it.
+func (s *server) checkRelayLevel(ctx context.Context, replica client.Replica) error {
+	if !replica.Relay {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	return s.Replica.Read(ctx, func(state *intent.State) error {
+		if state.HasLevel(intent.Level4) {
+			return nil
+		}
+		return newProblem(intent.CodeStateConflict, "a relay requires feature level %d, but the cluster has level %d: raise it first",
+			intent.Level4, state.FeatureLevel())
+	})
 }
 
 // isReplicaRunning also counts a message that arrives during the call, because a busy replica can be too slow for a handshake.
@@ -152,6 +171,6 @@ func (s *server) checkReplicaID(r *request, name string) error {
 
 func toClientReplica(member consensus.Member) client.Replica {
 	return client.Replica{
-		Name: member.Name, APIAddress: member.APIAddress, PeerAddress: member.PeerAddress, SwitchAddress: member.SwitchAddress,
+		Name: member.Name, APIAddress: member.APIAddress, PeerAddress: member.PeerAddress, SwitchAddress: member.SwitchAddress, Relay: member.Relay,
 	}
 }

@@ -51,9 +51,11 @@ type Config struct {
 	// Monitoring serves /metrics, /livez and /readyz.
 	Monitoring http.Handler
 	// Console serves the paths under /console/.
-	Console    http.Handler
-	Registerer prometheus.Registerer
-	Logger     *slog.Logger
+	Console http.Handler
+	// VoterTransport carries the requests that a relay forwards. It is nil on a voter.
+	VoterTransport http.RoundTripper
+	Registerer     prometheus.Registerer
+	Logger         *slog.Logger
 }
 
 type server struct {
@@ -103,7 +105,7 @@ func NewHandler(config Config) http.Handler {
 	mux := http.NewServeMux()
 	methodsByPath := map[string][]string{}
 	for _, route := range routes {
-		mux.Handle(route.method+" "+route.path, s.newRouteHandler(route, metrics.newRecorder(route.id)))
+		mux.Handle(route.method+" "+route.path, s.forwardIfRelay(route.id, s.newRouteHandler(route, metrics.newRecorder(route.id))))
 		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
 	}
 	for path, methods := range methodsByPath {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -12,6 +13,8 @@ import (
 type commitProofSet struct {
 	mutex  sync.Mutex
 	latest Position
+	// switchProof is the last entry that a switch has proven. Unlike latest, it is an entry of some log, which commits can exclude.
+	switchProof Position
 }
 
 func (w *commitProofSet) addPosition(position Position) {
@@ -22,6 +25,22 @@ func (w *commitProofSet) addPosition(position Position) {
 	} else if position.Epoch == w.latest.Epoch {
 		w.latest.Term, w.latest.Index = max(w.latest.Term, position.Term), max(w.latest.Index, position.Index)
 	}
+}
+
+func (w *commitProofSet) addSwitchProof(position Position) {
+	w.addPosition(position)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	known := w.switchProof
+	if cmp.Or(cmp.Compare(position.Epoch, known.Epoch), cmp.Compare(position.Term, known.Term), cmp.Compare(position.Index, known.Index)) > 0 {
+		w.switchProof = position
+	}
+}
+
+func (w *commitProofSet) getSwitchProof() Position {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.switchProof
 }
 
 func (w *commitProofSet) getLatest() Position {
@@ -36,7 +55,7 @@ func (w *commitProofSet) getLatest() Position {
 func (n *Node) ObserveCommitProof(position Position) error {
 	e := n.engine.Load()
 	if e == nil {
-		n.commitProofs.addPosition(position)
+		n.commitProofs.addSwitchProof(position)
 		return nil
 	}
 	e.mutex.Lock()
@@ -57,7 +76,7 @@ func (e *engine) addCommitProof(position Position) error {
 		e.node.metrics.lostCommitReportCount.Inc()
 		return fmt.Errorf("%w: the log lacks the entry with term %d and index %d", ErrDiverged, position.Term, position.Index)
 	}
-	e.node.commitProofs.addPosition(position)
+	e.node.commitProofs.addSwitchProof(position)
 	return nil
 }
 
@@ -76,5 +95,5 @@ func (e *engine) isOwnLogBehindCommitProofs() bool {
 // disks a candidate that is behind the commit proofs could not win anyway.
 func (e *engine) isOutdatedCandidacy(message *raftpb.Message) bool {
 	isCandidacy := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	return isCandidacy && (e.isBehindCommitProofs(message.GetLogTerm(), message.GetIndex()) || e.awaitsLongerLog(message))
+	return isCandidacy && (e.isBehindCommitProofs(message.GetLogTerm(), message.GetIndex()) || e.awaitsLongerLog(message) || e.awaitsRelays())
 }

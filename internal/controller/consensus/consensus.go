@@ -118,7 +118,9 @@ type Config struct {
 	Transport *transport.Transport
 	// Seeds are the peer addresses of the last known members, this one included. It joins through them, and
 	// through replicas that connect to it.
-	Seeds        []string
+	Seeds []string
+	// IsRelay must equal Member.Relay of this replica, or its join is rejected.
+	IsRelay      bool
 	StateMachine StateMachine
 	Logger       *slog.Logger
 	// Registerer may be nil.

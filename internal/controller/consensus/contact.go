@@ -23,7 +23,7 @@ func (n *Node) HasPeerContact(ctx context.Context, name string) bool {
 	defer cancel()
 	request := e.getLogState()
 	request.ContactName = name
-	peers := slices.DeleteFunc(slices.Clone(n.GetMembers()), func(member Member) bool { return member.Name == name || member.ID == e.id })
+	peers := slices.DeleteFunc(n.GetMembership().ListNonRelays(), func(member Member) bool { return member.Name == name || member.ID == e.id })
 	var hasContact atomic.Bool
 	listUnreachable(ctx, peers, func(ctx context.Context, peer Member) error {
 		var response peerLogState

@@ -91,6 +91,7 @@ type engine struct {
 	commitWatchdog
 	linkProber
 	linkMonitor
+	relayQueue
 }
 
 func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*engine, error) {
@@ -104,6 +105,7 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 		proposalQueue: proposalQueue{proposals: map[uint64]*proposal{}},
 		linkProber:    linkProber{echoTicks: map[string]uint64{}},
 		linkMonitor:   linkMonitor{links: map[string]*linkState{}},
+		relayQueue:    relayQueue{relayWake: make(chan struct{}, 1)},
 		verification:  newVerification(contents),
 	}
 	e.ctx, e.stop = context.WithCancelCause(context.Background())
@@ -142,6 +144,7 @@ func (e *engine) run(ctx context.Context) error {
 	e.workers.Go(e.runWriter)
 	e.workers.Go(e.runApplier)
 	e.workers.Go(e.runTicker)
+	e.workers.Go(e.runRelaySender)
 	select {
 	case <-ctx.Done():
 		e.transferLeadership()

@@ -23,6 +23,7 @@ type followerState struct {
 	snapshotTime  time.Time
 	snapshotIndex uint64
 	round         catchUpRound
+	relayState
 }
 
 // getIdleDuration returns the time since the member last received a part of its backlog or of a snapshot.
@@ -45,7 +46,11 @@ func (e *engine) recordResponse(message *raftpb.Message) {
 		return
 	}
 	e.getFollower(message.GetFrom()).activityEndTick = e.tickCount + activityTimeoutTicks
+	if isAppendResponse {
+		e.getFollower(message.GetFrom()).acceptedTerm = 0
+	}
 	if isAppendResponse && !message.GetReject() {
+		e.getFollower(message.GetFrom()).acceptedTerm = message.GetTerm()
 		e.recordProbeProgress(message.GetFrom(), message.GetIndex())
 	}
 }
@@ -83,8 +88,9 @@ func (n *Node) countReachableVoters() (count uint64) {
 	return count
 }
 
-func (n *Node) countUnreachableLearners() (count uint64) {
-	for _, member := range n.GetMembership().Members {
+// countUnreachable returns how many of members do not vote, and send this replica no messages.
+func (n *Node) countUnreachable(members []Member) (count uint64) {
+	for _, member := range members {
 		if !member.Voter && !n.config.Transport.IsResponsive(member.Name) {
 			count++
 		}

@@ -21,7 +21,10 @@ const slowOpenDuration = time.Second
 
 func (n *Node) serveLogState(ctx context.Context, from string, remote peerLogState) (response peerLogState, _ error) {
 	n.commitProofs.addPosition(Position{Epoch: remote.Committed.Epoch})
-	defer func() { response.MinimumEpoch = n.commitProofs.getLatest().Epoch }()
+	defer func() {
+		response.MinimumEpoch = n.commitProofs.getLatest().Epoch
+		response.ForwardedProof, response.IsCollectingProofs = n.getForwardedProof(), n.isCollectingProofs()
+	}()
 	e, err := n.getEngine()
 	if err == nil {
 		return e.serveLogState(ctx, from, remote)
@@ -40,7 +43,10 @@ func (n *Node) serveLogState(ctx context.Context, from string, remote peerLogSta
 // checkIdleLogState is checkLogState for a peer without an engine. Its disk may be a copy or damaged, so it can
 // contradict this replica's disk but not confirm it.
 func (e *engine) checkIdleLogState(name string, remote peerLogState) {
-	e.recordPeerLog(name, peerLogState{IsIdle: true, IsReadingDisk: remote.IsReadingDisk})
+	e.recordPeerLog(name, peerLogState{IsIdle: true, IsReadingDisk: remote.IsReadingDisk, IsCollectingProofs: remote.IsCollectingProofs})
+	if remote.ClusterID == 0 && e.isRelay(name) { // It has no state, but its switches have.
+		e.addForwardedProof(remote)
+	}
 	if remote.ClusterID == e.clusterID {
 		remote.Committed.Epoch = e.epoch // A cluster id has one epoch, which a peer with a damaged snapshot may not know.
 	}

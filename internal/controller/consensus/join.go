@@ -26,6 +26,7 @@ type joinRequest struct {
 	PeerAddress  string `json:"peer_address"`
 	Nonce        string `json:"nonce"`
 	MinimumEpoch uint64 `json:"minimum_epoch"`
+	IsRelay      bool   `json:"is_relay,omitzero"`
 }
 
 type joinResponse struct {
@@ -38,7 +39,7 @@ type joinResponse struct {
 // A corrupt state is repaired instead if possible. hasJoined is false if it was.
 func (n *Node) joinCluster(ctx context.Context, cause error) (hasJoined bool, _ error) {
 	transport := n.config.Transport
-	request := joinRequest{PeerAddress: transport.Address(), Nonce: rand.Text()}
+	request := joinRequest{PeerAddress: transport.Address(), Nonce: rand.Text(), IsRelay: n.config.IsRelay}
 	if suspicion, isSuspect := errors.AsType[*raftstore.SuspectError](cause); isSuspect {
 		request.MinimumEpoch = suspicion.MinimumEpoch
 	}
@@ -90,11 +91,15 @@ func (n *Node) joinCluster(ctx context.Context, cause error) (hasJoined bool, _ 
 	}
 }
 
-// listPeerAddresses returns the seeds and the addresses of the known peers, without this replica's.
+// listPeerAddresses returns the seeds and the addresses of the known peers, without those of this replica and of known relays.
 func (n *Node) listPeerAddresses() []string {
 	addresses := slices.AppendSeq(slices.Clone(n.config.Seeds), maps.Values(n.config.Transport.ListKnownPeers()))
 	slices.Sort(addresses)
-	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == n.config.Transport.Address() })
+	excluded := []string{n.config.Transport.Address()}
+	for _, relay := range n.GetMembership().ListRelays() {
+		excluded = append(excluded, relay.PeerAddress)
+	}
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return slices.Contains(excluded, address) })
 }
 
 func (n *Node) joinThrough(ctx context.Context, address string, request joinRequest) error {
@@ -131,13 +136,16 @@ func (n *Node) serveJoin(ctx context.Context, from string, request joinRequest) 
 		e.stopSuperseded(request.MinimumEpoch)
 		return joinResponse{}, newSupersededError(request.MinimumEpoch)
 	}
+	if n.config.IsRelay {
+		return joinResponse{}, fmt.Errorf("%w: replica %q is a relay, and admits no replica", ErrRefused, n.config.Transport.Name())
+	}
 	if listed, found := n.GetMembership().FindByName(from); found && listed.ID != 0 &&
 		listed.JoinNonce == request.Nonce && listed.PeerAddress == request.PeerAddress {
 		return joinResponse{}, nil // The join of an earlier call has committed, possibly after that call's timeout.
 	}
 	ctx, cancel := n.WithCommitTimeout(ctx, joinTimeout, 3) // Raft can also log a repetition of the first change.
 	defer cancel()
-	member := Member{Name: from, PeerAddress: request.PeerAddress, JoinNonce: request.Nonce}
+	member := Member{Name: from, PeerAddress: request.PeerAddress, JoinNonce: request.Nonce, Relay: request.IsRelay}
 	// A promotion without an id changes nothing. Its commit shows that a majority works without the caller. Otherwise the
 	// join would stay in the log, and the caller would commit its own retirement after a repair.
 	if err = e.changeMembership(ctx, membership.Change{Action: membership.Promote, Member: member}); err == nil {

@@ -97,7 +97,7 @@ func (e *engine) scheduleCampaign() {
 
 // startCampaign asks for pre-votes now, unless there is a leader or this replica awaits votes.
 func (e *engine) startCampaign() {
-	if e.leaderID == raft.None && e.role != raft.StateCandidate && !e.isOwnLogBehindCommitProofs() {
+	if e.leaderID == raft.None && e.role != raft.StateCandidate && !e.isOwnLogBehindCommitProofs() && !e.awaitsRelays() {
 		_ = e.raft.Campaign()
 	}
 }

@@ -53,9 +53,9 @@ type linkState struct {
 	lastWriteTicks       int
 }
 
-// startLinkTests includes the peer with name in the tests of the linkProber and the linkMonitor.
+// startLinkTests includes the peer with name in the tests of the linkProber and the linkMonitor, unless either end is a relay.
 func (e *engine) startLinkTests(name string) {
-	if e.links[name] == nil {
+	if e.links[name] == nil && !e.node.config.IsRelay && !e.isRelay(name) {
 		e.links[name], e.echoTicks[name] = &linkState{}, e.tickCount
 	}
 }

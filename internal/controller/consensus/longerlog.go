@@ -15,12 +15,17 @@ type peerLog struct {
 	// end is zero if the peer is unreachable or runs no engine.
 	end                   Position
 	isIdle, isReadingDisk bool
+	// isUnanswered means that the peer's messages arrive, but that no call has returned its log state.
+	isUnanswered, isCollectingProofs bool
 	// waitEndTick moves only while the peer leads, so that one whose connection comes and goes cannot prolong the wait.
 	waitEndTick uint64
 }
 
 func (e *engine) recordPeerLog(name string, remote peerLogState) {
-	next := peerLog{remote.LogEnd, remote.IsIdle, remote.IsReadingDisk, e.peerLogs[name].waitEndTick}
+	next := peerLog{
+		end: remote.LogEnd, isIdle: remote.IsIdle, isReadingDisk: remote.IsReadingDisk, isCollectingProofs: remote.IsCollectingProofs,
+		waitEndTick: e.peerLogs[name].waitEndTick,
+	}
 	if next.waitEndTick == 0 && next.end.Index != 0 {
 		next.waitEndTick = e.tickCount + longerLogWaitTicks
 	}
@@ -30,11 +35,12 @@ func (e *engine) recordPeerLog(name string, remote peerLogState) {
 // recordFailedCall keeps the log end of a peer whose messages still arrive. A call needs a TLS handshake, so it fails first
 // on a bad link or a busy machine.
 func (e *engine) recordFailedCall(name string) {
-	var remote peerLogState
+	var next peerLog
 	if e.transport.IsResponsive(name) {
-		remote.LogEnd = e.peerLogs[name].end
+		next.end, next.isUnanswered = e.peerLogs[name].end, !e.checkedPeers[name]
 	}
-	e.recordPeerLog(name, remote)
+	next.waitEndTick = e.peerLogs[name].waitEndTick
+	e.peerLogs[name] = next
 }
 
 // recordSenderLog records the log end that message shows of its sender.
@@ -73,6 +79,9 @@ func (e *engine) awaitsLongerLog(message *raftpb.Message) bool {
 	// The wait starts anew with each peer's first answer, because only that peer may complete a majority.
 	var waitEndTick uint64
 	for name, peer := range e.peerLogs {
+		if e.isRelay(name) {
+			continue
+		}
 		// Only a known peer is called again, so the last answer of a removed one would never expire.
 		if peer.isReadingDisk && e.transport.ListKnownPeers()[name] != "" {
 			return true

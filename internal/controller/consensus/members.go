@@ -185,7 +185,7 @@ func (r *catchUpRound) recordProgress(matchIndex, commitIndex, tickCount uint64)
 
 func (e *engine) promoteLearners() {
 	for _, member := range e.members.Members {
-		if e.role != raft.StateLeader || e.isPromoting || member.Voter || !e.isReplicating(member.ID) {
+		if e.role != raft.StateLeader || e.isPromoting || member.Voter || member.Relay || !e.isReplicating(member.ID) {
 			continue
 		}
 		if e.getFollower(member.ID).round.recordProgress(e.getProgress(member.ID).Match, e.state.Commit, e.tickCount) {

@@ -30,6 +30,9 @@ func (e *engine) updateRoutes(known Membership) {
 	addresses := map[string]string{}
 	for _, member := range slices.Concat(e.members.Members, e.latestMembers.Members) {
 		e.routes[member.ID], addresses[member.Name] = member, member.PeerAddress
+		if member.Relay && e.node.config.IsRelay { // The messages must not grow with the square of the relays.
+			delete(addresses, member.Name)
+		}
 	}
 	delete(e.routes, raft.None)
 	delete(addresses, e.transport.Name())
@@ -61,6 +64,10 @@ func (e *engine) sendMessage(message *raftpb.Message) {
 		// The message only tells the follower to fetch a snapshot. Reporting a failure makes Raft
 		// repeat it after each heartbeat, until the follower acknowledges a later index.
 		e.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	}
+	if recipient := e.routes[message.GetTo()]; recipient.Relay {
+		e.queueRelayMessage(recipient.Name, message)
+		return
 	}
 	if message.GetType() == raftpb.MsgApp && e.getProgress(message.GetTo()).State == tracker.StateProbe &&
 		proto.Size(message) > maxProbingAppendSize {
@@ -130,7 +137,9 @@ func (e *engine) handleMessage(message *raftpb.Message) {
 		e.handleSnapshotMessage(message)
 		return
 	}
-	e.recordAcknowledgment(message)
+	if !e.routes[message.GetFrom()].Relay { // No commit depends on what a relay has stored.
+		e.recordAcknowledgment(message)
+	}
 	e.recordResponse(message)
 	if message.GetFrom() == e.leaderID {
 		e.detector.recordContact()

@@ -48,7 +48,13 @@ func newMetrics(n *Node) *metrics {
 	addGauge("reachable_voters", "Voters from which this replica receives messages, itself included. A leader counts only those that replicate.",
 		func(Status) uint64 { return n.countReachableVoters() })
 	addGauge("unreachable_learners", "Replicas that do not vote yet, and from which this replica receives no messages.",
-		func(Status) uint64 { return n.countUnreachableLearners() })
+		func(Status) uint64 { return n.countUnreachable(n.GetMembership().ListNonRelays()) })
+	addGauge("relays", "Members that serve switches and never vote.", func(Status) uint64 { return uint64(len(n.GetMembership().ListRelays())) })
+	addFlag("is_relay", "1 if this replica is a relay.", func(Status) bool { return n.config.IsRelay })
+	if !n.config.IsRelay { // Relays do not connect to each other.
+		addGauge("unreachable_relays", "Relays from which this replica receives no messages.",
+			func(Status) uint64 { return n.countUnreachable(n.GetMembership().ListRelays()) })
+	}
 	return &metrics{
 		proposalDuration: newHistogram("proposal_duration_seconds", "Time from a proposal to its local result."),
 		logWriteDuration: newHistogram("log_write_duration_seconds", "Time to write and sync one group commit."),

@@ -55,6 +55,9 @@ type peerLogState struct {
 	// ContactName is set in a request. The response has HasContact if a message of that replica arrived during the call.
 	ContactName string `json:"contact_name,omitzero"`
 	HasContact  bool   `json:"has_contact,omitzero"`
+	// ForwardedProof covers the commit proofs that a relay has received. With IsCollectingProofs, more may follow.
+	ForwardedProof     Position `json:"forwarded_proof,omitzero"`
+	IsCollectingProofs bool     `json:"is_collecting_proofs,omitzero"`
 }
 
 type verification struct {
@@ -105,7 +108,7 @@ func (e *engine) advanceVerification() {
 	}
 	// Raft ignores a campaign while the log's committed membership changes are still being replayed. No write could
 	// be answered during the rest of the replay either, and a commit proof that arrives then can still prevent the election.
-	if e.isVerified && !e.hasCampaigned && (e.leaderID != raft.None || e.applied.Index >= e.state.Commit) {
+	if e.isVerified && !e.hasCampaigned && (e.leaderID != raft.None || e.applied.Index >= e.state.Commit && !e.awaitsRelays()) {
 		e.hasCampaigned = true
 		if e.leaderID == raft.None {
 			e.scheduleCampaign()
@@ -113,23 +116,31 @@ func (e *engine) advanceVerification() {
 	}
 }
 
-func (e *engine) isLogStateWaitOver() bool {
+// hasAllLogState reports whether there are other voters, and all of them have reported their log state.
+func (e *engine) hasAllLogState() bool {
 	voters := e.latestMembers.ListVoters()
 	isUnchecked := func(voter Member) bool { return voter.ID != e.id && !e.checkedPeers[voter.Name] }
-	hasAllLogState := e.applied.Index >= e.recoveredChangeIndex && len(voters) > 1 && !slices.ContainsFunc(voters, isUnchecked)
+	return e.applied.Index >= e.recoveredChangeIndex && len(voters) > 1 && !slices.ContainsFunc(voters, isUnchecked)
+}
+
+func (e *engine) isLogStateWaitOver() bool {
 	// Switches get the whole timeout. Peers need a running engine, so half of it is also counted in ticks.
 	timeout := e.node.config.CommitProofTimeout
 	hasExpired := e.node.commitProofGate.getOpenDuration() >= timeout && time.Duration(e.tickCount)*tickInterval >= timeout/2
 	// A disk can be rolled back to before its first start too. The replicas that joined since then dial this one.
 	isNewCluster := e.isFirstStart && e.tickCount >= firstStartTicks && len(e.transport.ListKnownPeers()) == 0
-	return hasAllLogState || hasExpired || isNewCluster
+	// A relay has no vote that an outdated disk could repeat, so it waits only to learn the membership.
+	isCheckedRelay := e.node.config.IsRelay && len(e.checkedPeers) > 0
+	return e.hasAllLogState() || hasExpired || isNewCluster || isCheckedRelay
 }
 
 // requestLogState calls the unchecked peers. Without a quorum it calls all of them, which is how a
 // replica learns of its removal.
 func (e *engine) requestLogState() {
 	for name, address := range e.transport.ListKnownPeers() {
-		if !e.checkedPeers[name] || (e.ticksSinceQuorum >= electionTicks && time.Now().After(e.recheckTimes[name])) {
+		// A relay without a quorum calls the voters itself.
+		needsRecheck := e.ticksSinceQuorum >= electionTicks && !e.isRelay(name) || e.peerLogs[name].isCollectingProofs && e.isRelayWaitOpen()
+		if !e.checkedPeers[name] || (needsRecheck && time.Now().After(e.recheckTimes[name])) {
 			e.callPeer(name, address)
 		}
 	}
@@ -166,6 +177,7 @@ func (e *engine) exchangeAndProbe(ctx context.Context, member Member, probed []M
 	call := transport.Request{Name: member.Name, Address: member.PeerAddress, Kind: transport.KindLogState}
 	request := e.getLogState()
 	request.AcceptsIdle, request.ProbedMembers = true, probed
+	request.ForwardedProof, request.IsCollectingProofs = e.node.getForwardedProof(), e.node.isCollectingProofs()
 	err := e.node.callReplica(ctx, call, request, &remote)
 	switch {
 	case err != nil:
@@ -260,6 +272,7 @@ func (e *engine) compareHistories(name string, remote peerLogState) (isConsisten
 		e.stop(e.newSuspectError("replica %s saw this replica acknowledge state that its disk lacks", name))
 	default:
 		e.node.commitProofs.addPosition(remote.Committed)
+		e.addForwardedProof(remote)
 		return true
 	}
 	return false

@@ -66,7 +66,7 @@ func (e *engine) tickLinkProber() {
 		e.probeStartTick = e.tickCount
 	}
 	var silences []int
-	for _, member := range e.members.Members {
+	for _, member := range e.members.ListNonRelays() {
 		if silentTicks := e.probeMember(member); member.Voter {
 			silences = append(silences, silentTicks)
 		}

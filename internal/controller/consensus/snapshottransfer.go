@@ -103,7 +103,7 @@ func (w progressWriter) Write(data []byte) (writtenCount int, _ error) {
 }
 
 // getCatchUpIndex returns the lowest index from which an active follower will continue after its snapshot. Compacting
-// beyond it during a long transfer would make the follower need one snapshot after another.
+// beyond it during a long transfer would make the follower need one snapshot after another. No log is kept for a relay.
 func (e *engine) getCatchUpIndex() uint64 {
 	index := uint64(math.MaxUint64)
 	for id, follower := range e.followers {
@@ -111,7 +111,7 @@ func (e *engine) getCatchUpIndex() uint64 {
 		if matchIndex >= e.previousSnapshotIndex && matchIndex >= follower.snapshotIndex {
 			follower.snapshotIndex = 0 // It has caught up.
 		}
-		if follower.snapshotIndex != 0 && e.isActive(id) {
+		if follower.snapshotIndex != 0 && e.isActive(id) && !e.routes[id].Relay {
 			index = min(index, max(follower.snapshotIndex, matchIndex))
 		}
 	}

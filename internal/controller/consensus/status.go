@@ -19,6 +19,7 @@ const (
 	RoleFollower  Role = "follower"
 	RoleCandidate Role = "candidate"
 	RoleLearner   Role = "learner"
+	RoleRelay     Role = "relay"
 	// RoleVerifying means that the replica has restarted and checks that its disk is current.
 	RoleVerifying Role = "verifying"
 	// RoleJoining means that the replica has no usable state and waits for a majority to admit it.
@@ -101,6 +102,8 @@ func (e *engine) getRole() Role {
 	switch {
 	case !e.isVerified:
 		return RoleVerifying
+	case self.Relay:
+		return RoleRelay
 	case !self.Voter:
 		return RoleLearner
 	case e.role == raft.StateLeader:

@@ -66,7 +66,7 @@ func (e *engine) requireWrite() {
 }
 
 func (e *engine) tickWriter() {
-	if e.hasUnsavedState && e.ticksSinceWrite > 0 {
+	if e.hasUnsavedState && e.ticksSinceWrite > 0 || e.nextWrite.isRequired {
 		e.requireWrite()
 	}
 	e.ticksSinceWrite++
@@ -85,7 +85,7 @@ func (e *engine) queueWrite(message *raftpb.Message) {
 	}
 	if err == nil && len(message.Entries) > 0 {
 		e.nextWrite.entries = append(e.nextWrite.entries, message.Entries...)
-		e.requireWrite()
+		e.requireEntryWrite()
 		err = e.log.Append(message.Entries)
 	}
 	if err != nil {
@@ -162,7 +162,9 @@ func (e *engine) completeWrite() {
 	if completed.snapshot != nil {
 		e.isFetchingSnapshot = false
 	}
-	for _, message := range completed.messages {
-		e.sendMessage(message)
+	for index, message := range completed.messages {
+		if index+1 == len(completed.messages) || !isSupersededResponse(message, completed.messages[index+1]) {
+			e.sendMessage(message)
+		}
 	}
 }

@@ -95,7 +95,7 @@ func selectConfirmed(view View, hostIDs []uint64, reports []*Report) (confirmed 
 	return confirmed, isFinal
 }
 
-// queryVoters sends this tracker's versions to all replicas and returns the voters' replies. It
+// queryVoters sends this tracker's versions to the voters and returns their replies. It
 // calls isFinal for each reply from the majority on, and stops when that returns true.
 func (t *Tracker) queryVoters(ctx context.Context, view View, hostIDs []uint64, isFinal func([]*Report) bool) (reports []*Report) {
 	replies := make(chan peerReport, replyQueueLength)
@@ -112,7 +112,7 @@ func (t *Tracker) queryVoters(ctx context.Context, view View, hostIDs []uint64, 
 	}()
 
 	replies <- peerReport{LocalReplica, query}
-	t.transport.Broadcast(query.encode())
+	t.broadcastToVoters(query.encode())
 	awaited := slices.Clone(view.Voters)
 	var timeout <-chan time.Time
 	for len(awaited) > 0 {

@@ -28,6 +28,7 @@ type network struct {
 	unreachable atomic.Pointer[[]string]
 	cutLink     [2]string // No report passes between these trackers.
 	view        View
+	relayNames  []string
 }
 
 type endpoint struct {
@@ -71,9 +72,13 @@ func (e endpoint) Send(name string, payload []byte) {
 	}
 }
 
-func (e endpoint) Broadcast(payload []byte) {
+func (e endpoint) ListRelays() []string { return e.relayNames }
+
+func (e endpoint) Broadcast(payload []byte, excludedNames []string) {
 	for _, name := range slices.Sorted(maps.Keys(e.trackers)) {
-		e.Send(name, payload)
+		if !slices.Contains(excludedNames, name) {
+			e.Send(name, payload)
+		}
 	}
 }
 

@@ -28,7 +28,9 @@ const (
 // replica arrive in order, and a loss is followed by a call to ResendState.
 type Transport interface {
 	Send(replicaName string, payload []byte)
-	Broadcast(payload []byte)
+	Broadcast(payload []byte, excludedNames []string)
+	// ListRelays returns the names of the cluster's relays.
+	ListRelays() []string
 }
 
 func (r *Report) addVersion(hostID, version uint64) {
@@ -48,16 +50,18 @@ func (t *Tracker) sendReports(ctx context.Context) {
 	keepaliveTicks, resendTicks := time.Tick(keepaliveInterval), time.Tick(resendInterval)
 	limiter := rate.NewLimiter(maxReportRate, maxReportBurst)
 	for {
+		isKeepalive := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-t.flushSignal:
 		case <-t.flushTimer.C:
 		case <-keepaliveTicks:
-			t.prepareKeepalive()
+			t.prepareKeepalive(t.transport.ListRelays())
+			isKeepalive = true
 		case <-resendTicks:
 			t.mutex.Lock()
-			t.addAllVersions()
+			t.addAllVersions(&t.unsent)
 			t.mutex.Unlock()
 		case <-t.historySignal:
 			t.mutex.Lock()
@@ -66,15 +70,22 @@ func (t *Tracker) sendReports(ctx context.Context) {
 			continue
 		}
 		if limiter.Wait(ctx) == nil {
-			t.transport.Broadcast(t.takeUnsentReport())
+			t.broadcastToVoters(t.takeUnsentReport())
+		}
+		if isKeepalive {
+			t.sendRelayReports()
 		}
 	}
 }
 
-// ResendState makes the next report carry everything that this tracker knows.
-func (t *Tracker) ResendState() {
+// ResendState makes the next report to replicaName carry everything that this tracker knows.
+func (t *Tracker) ResendState(replicaName string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.isRelay(replicaName) {
+		t.incompleteRelays[replicaName] = true
+		return
+	}
 	t.unsent.Complete = true
 	t.flushNow()
 }
@@ -100,18 +111,24 @@ func (t *Tracker) flushAfterDelay() {
 	}
 }
 
-func (t *Tracker) prepareKeepalive() {
+func (t *Tracker) prepareKeepalive(relayNames []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.setRelays(relayNames)
+	now := time.Now()
+	if now.Sub(t.keepaliveTime) > stallTimeout {
+		t.stallEndTime = now
+	}
+	t.keepaliveTime = now
 	t.suspendSilentSources()
-	if t.isRelaying {
-		t.unsent.Relayed = t.appendRelayedTables(t.unsent.Relayed, false)
+	if t.isForwarding {
+		t.unsent.Forwarded = t.appendForwardedTables(t.unsent.Forwarded, false)
 	}
 }
 
-func (t *Tracker) addAllVersions() {
+func (t *Tracker) addAllVersions(report *Report) {
 	for hostID, version := range t.index.IterateAppliedVersions() {
-		t.unsent.addVersion(hostID, version)
+		report.addVersion(hostID, version)
 	}
 }
 
@@ -122,19 +139,31 @@ func (t *Tracker) takeUnsentReport() []byte {
 	t.isTimerSet.Store(false)
 	report := &t.unsent
 	t.unsentVersions.moveVersions(report)
-	report.IsLagging = t.isLagging.Load()
+	t.collectForRelays(report)
 	if report.Complete {
-		report.Streams = slices.Collect(maps.Values(t.streams[localSource].byHostID))
-		report.UnclosedStreams = t.listUnclosedStreams()
-		t.addAllVersions()
-		if t.isRelaying {
-			report.Relayed = t.appendRelayedTables(report.Relayed, true)
-		}
+		t.completeReport(report)
 	}
-	t.setAnchor(report)
-	payload := report.encode()
+	payload := t.encodeBroadcast(report)
 	*report = Report{HostIds: report.HostIds[:0], Versions: report.Versions[:0]}
 	return payload
+}
+
+// completeReport adds everything that this tracker knows.
+func (t *Tracker) completeReport(report *Report) {
+	report.Complete, report.Streams = true, slices.Collect(maps.Values(t.streams[localSource].byHostID))
+	report.UnclosedStreams = t.listUnclosedStreams()
+	t.addAllVersions(report)
+	if t.isForwarding {
+		report.Forwarded = t.appendForwardedTables(report.Forwarded, true)
+	}
+}
+
+func (t *Tracker) encodeBroadcast(report *Report) []byte {
+	condition := t.streams[localSource].Condition
+	report.IsLagging, report.StreamCapacity = condition.IsLagging, uint32(condition.StreamCapacity)
+	report.CongestedNetworkIds = condition.CongestedNetworkIDs
+	t.setAnchor(report)
+	return report.encode()
 }
 
 // HandleReport merges a message from another replica's tracker.
@@ -155,11 +184,11 @@ func (t *Tracker) HandleReport(replicaName string, payload []byte) error {
 	t.mutex.Lock()
 	defer t.unlockAndSendAnswers()
 	t.mergeDirectStreams(replicaName, report)
-	for _, relayed := range report.Relayed {
-		t.mergeRelayedStreams(relayed)
+	for _, forwarded := range report.Forwarded {
+		t.mergeForwardedStreams(forwarded)
 	}
 	t.adoptUnclosedStreams(report.UnclosedStreams)
-	report.Streams, report.Relayed, report.UnclosedStreams = nil, nil, nil
+	report.Streams, report.Forwarded, report.UnclosedStreams = nil, nil, nil
 	t.mergeOrDefer(peerReport{replicaName, report})
 	return nil
 }

@@ -154,7 +154,7 @@ type Report struct {
 	AnchorVersion uint64 `protobuf:"varint,9,opt,name=anchor_version,json=anchorVersion,proto3" json:"anchor_version,omitempty"`
 	AnchorHash    uint64 `protobuf:"fixed64,10,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
 	// From the leader: what the other replicas reported about their streams.
-	Relayed []*RelayedStreams `protobuf:"bytes,11,rep,name=relayed,proto3" json:"relayed,omitempty"`
+	Forwarded []*ForwardedStreams `protobuf:"bytes,11,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
 	// With complete: each host's latest stream on any replica, unless it was closed deliberately.
 	UnclosedStreams []*Stream `protobuf:"bytes,12,rep,name=unclosed_streams,json=unclosedStreams,proto3" json:"unclosed_streams,omitempty"`
 	// If nonzero, the sender does not know which versions up to this one are pending, and asks for a page that ends there.
@@ -162,9 +162,12 @@ type Report struct {
 	// The answer to missing_version. It has the anchor of the request.
 	Page *ChangePage `protobuf:"bytes,14,opt,name=page,proto3" json:"page,omitempty"`
 	// In a broadcast: the sender's state lags, or has lagged too recently for it to take other replicas' switches.
-	IsLagging     bool `protobuf:"varint,15,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLagging bool `protobuf:"varint,15,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	// In a broadcast: the most streams that the sender admits, and the networks that change faster than it can send.
+	StreamCapacity      uint32   `protobuf:"varint,16,opt,name=stream_capacity,json=streamCapacity,proto3" json:"stream_capacity,omitempty"`
+	CongestedNetworkIds []uint64 `protobuf:"varint,17,rep,packed,name=congested_network_ids,json=congestedNetworkIds,proto3" json:"congested_network_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -267,9 +270,9 @@ func (x *Report) GetAnchorHash() uint64 {
 	return 0
 }
 
-func (x *Report) GetRelayed() []*RelayedStreams {
+func (x *Report) GetForwarded() []*ForwardedStreams {
 	if x != nil {
-		return x.Relayed
+		return x.Forwarded
 	}
 	return nil
 }
@@ -300,6 +303,20 @@ func (x *Report) GetIsLagging() bool {
 		return x.IsLagging
 	}
 	return false
+}
+
+func (x *Report) GetStreamCapacity() uint32 {
+	if x != nil {
+		return x.StreamCapacity
+	}
+	return 0
+}
+
+func (x *Report) GetCongestedNetworkIds() []uint64 {
+	if x != nil {
+		return x.CongestedNetworkIds
+	}
+	return nil
 }
 
 // A ChangePage has every version above after and up to last that its sender does not know to be enforced, in descending order.
@@ -492,32 +509,34 @@ func (x *EarlierVersion) GetVersion() uint64 {
 	return 0
 }
 
-// RelayedStreams repeats the streams and complete fields of the reports of replica_name.
-type RelayedStreams struct {
+// ForwardedStreams repeats the streams and complete fields of the reports of replica_name.
+type ForwardedStreams struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaName string                 `protobuf:"bytes,1,opt,name=replica_name,json=replicaName,proto3" json:"replica_name,omitempty"`
 	Streams     []*Stream              `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
 	Complete    bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The leader no longer hears that replica.
-	Suspended     bool `protobuf:"varint,4,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended bool `protobuf:"varint,4,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// In a keepalive, and with complete. Release 0.3.0 sends none.
+	Status        *ForwardedStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RelayedStreams) Reset() {
-	*x = RelayedStreams{}
+func (x *ForwardedStreams) Reset() {
+	*x = ForwardedStreams{}
 	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RelayedStreams) String() string {
+func (x *ForwardedStreams) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RelayedStreams) ProtoMessage() {}
+func (*ForwardedStreams) ProtoMessage() {}
 
-func (x *RelayedStreams) ProtoReflect() protoreflect.Message {
+func (x *ForwardedStreams) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -529,37 +548,115 @@ func (x *RelayedStreams) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RelayedStreams.ProtoReflect.Descriptor instead.
-func (*RelayedStreams) Descriptor() ([]byte, []int) {
+// Deprecated: Use ForwardedStreams.ProtoReflect.Descriptor instead.
+func (*ForwardedStreams) Descriptor() ([]byte, []int) {
 	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *RelayedStreams) GetReplicaName() string {
+func (x *ForwardedStreams) GetReplicaName() string {
 	if x != nil {
 		return x.ReplicaName
 	}
 	return ""
 }
 
-func (x *RelayedStreams) GetStreams() []*Stream {
+func (x *ForwardedStreams) GetStreams() []*Stream {
 	if x != nil {
 		return x.Streams
 	}
 	return nil
 }
 
-func (x *RelayedStreams) GetComplete() bool {
+func (x *ForwardedStreams) GetComplete() bool {
 	if x != nil {
 		return x.Complete
 	}
 	return false
 }
 
-func (x *RelayedStreams) GetSuspended() bool {
+func (x *ForwardedStreams) GetSuspended() bool {
 	if x != nil {
 		return x.Suspended
 	}
 	return false
+}
+
+func (x *ForwardedStreams) GetStatus() *ForwardedStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+// ForwardedStatus is what the leader observes of a replica.
+type ForwardedStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The times since the replica's last report, and since the last one that raised an applied version.
+	SilenceMilliseconds uint32 `protobuf:"varint,1,opt,name=silence_milliseconds,json=silenceMilliseconds,proto3" json:"silence_milliseconds,omitempty"`
+	IdleMilliseconds    uint32 `protobuf:"varint,2,opt,name=idle_milliseconds,json=idleMilliseconds,proto3" json:"idle_milliseconds,omitempty"`
+	// As in its last broadcast.
+	IsLagging      bool   `protobuf:"varint,3,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	StreamCapacity uint32 `protobuf:"varint,4,opt,name=stream_capacity,json=streamCapacity,proto3" json:"stream_capacity,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ForwardedStatus) Reset() {
+	*x = ForwardedStatus{}
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedStatus) ProtoMessage() {}
+
+func (x *ForwardedStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedStatus.ProtoReflect.Descriptor instead.
+func (*ForwardedStatus) Descriptor() ([]byte, []int) {
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ForwardedStatus) GetSilenceMilliseconds() uint32 {
+	if x != nil {
+		return x.SilenceMilliseconds
+	}
+	return 0
+}
+
+func (x *ForwardedStatus) GetIdleMilliseconds() uint32 {
+	if x != nil {
+		return x.IdleMilliseconds
+	}
+	return 0
+}
+
+func (x *ForwardedStatus) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
+}
+
+func (x *ForwardedStatus) GetStreamCapacity() uint32 {
+	if x != nil {
+		return x.StreamCapacity
+	}
+	return 0
 }
 
 // Floor bounds what a replica can have missed. Every applied version that an API reply contained
@@ -574,7 +671,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[5]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +683,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[5]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +696,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Floor) GetMembershipIndex() uint64 {
@@ -645,7 +742,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[6]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +754,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[6]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +767,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stream) GetHostId() uint64 {
@@ -768,7 +865,7 @@ var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescrip
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
-	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xe8\x04\n" +
+	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xcb\x05\n" +
 	"\x06Report\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\x12\x1a\n" +
@@ -781,13 +878,15 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\x0eanchor_version\x18\t \x01(\x04R\ranchorVersion\x12\x1f\n" +
 	"\vanchor_hash\x18\n" +
 	" \x01(\x06R\n" +
-	"anchorHash\x12<\n" +
-	"\arelayed\x18\v \x03(\v2\".fabric.enforcement.RelayedStreamsR\arelayed\x12E\n" +
+	"anchorHash\x12B\n" +
+	"\tforwarded\x18\v \x03(\v2$.fabric.enforcement.ForwardedStreamsR\tforwarded\x12E\n" +
 	"\x10unclosed_streams\x18\f \x03(\v2\x1a.fabric.enforcement.StreamR\x0funclosedStreams\x12'\n" +
 	"\x0fmissing_version\x18\r \x01(\x04R\x0emissingVersion\x122\n" +
 	"\x04page\x18\x0e \x01(\v2\x1e.fabric.enforcement.ChangePageR\x04page\x12\x1d\n" +
 	"\n" +
-	"is_lagging\x18\x0f \x01(\bR\tisLagging\"s\n" +
+	"is_lagging\x18\x0f \x01(\bR\tisLagging\x12'\n" +
+	"\x0fstream_capacity\x18\x10 \x01(\rR\x0estreamCapacity\x122\n" +
+	"\x15congested_network_ids\x18\x11 \x03(\x04R\x13congestedNetworkIds\"s\n" +
 	"\n" +
 	"ChangePage\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
@@ -803,12 +902,19 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\x0eEarlierVersion\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\x04R\tnetworkId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa3\x01\n" +
-	"\x0eRelayedStreams\x12!\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xe2\x01\n" +
+	"\x10ForwardedStreams\x12!\n" +
 	"\freplica_name\x18\x01 \x01(\tR\vreplicaName\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.fabric.enforcement.StreamR\astreams\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1c\n" +
-	"\tsuspended\x18\x04 \x01(\bR\tsuspended\"L\n" +
+	"\tsuspended\x18\x04 \x01(\bR\tsuspended\x12;\n" +
+	"\x06status\x18\x05 \x01(\v2#.fabric.enforcement.ForwardedStatusR\x06status\"\xb9\x01\n" +
+	"\x0fForwardedStatus\x121\n" +
+	"\x14silence_milliseconds\x18\x01 \x01(\rR\x13silenceMilliseconds\x12+\n" +
+	"\x11idle_milliseconds\x18\x02 \x01(\rR\x10idleMilliseconds\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\x03 \x01(\bR\tisLagging\x12'\n" +
+	"\x0fstream_capacity\x18\x04 \x01(\rR\x0estreamCapacity\"L\n" +
 	"\x05Floor\x12)\n" +
 	"\x10membership_index\x18\x01 \x01(\x04R\x0fmembershipIndex\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xfd\x03\n" +
@@ -854,34 +960,36 @@ func file_internal_controller_enforcement_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_enforcement_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_controller_enforcement_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_controller_enforcement_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_controller_enforcement_exchange_proto_goTypes = []any{
-	(StreamState)(0),       // 0: fabric.enforcement.StreamState
-	(DiskState)(0),         // 1: fabric.enforcement.DiskState
-	(*Report)(nil),         // 2: fabric.enforcement.Report
-	(*ChangePage)(nil),     // 3: fabric.enforcement.ChangePage
-	(*PendingChange)(nil),  // 4: fabric.enforcement.PendingChange
-	(*EarlierVersion)(nil), // 5: fabric.enforcement.EarlierVersion
-	(*RelayedStreams)(nil), // 6: fabric.enforcement.RelayedStreams
-	(*Floor)(nil),          // 7: fabric.enforcement.Floor
-	(*Stream)(nil),         // 8: fabric.enforcement.Stream
+	(StreamState)(0),         // 0: fabric.enforcement.StreamState
+	(DiskState)(0),           // 1: fabric.enforcement.DiskState
+	(*Report)(nil),           // 2: fabric.enforcement.Report
+	(*ChangePage)(nil),       // 3: fabric.enforcement.ChangePage
+	(*PendingChange)(nil),    // 4: fabric.enforcement.PendingChange
+	(*EarlierVersion)(nil),   // 5: fabric.enforcement.EarlierVersion
+	(*ForwardedStreams)(nil), // 6: fabric.enforcement.ForwardedStreams
+	(*ForwardedStatus)(nil),  // 7: fabric.enforcement.ForwardedStatus
+	(*Floor)(nil),            // 8: fabric.enforcement.Floor
+	(*Stream)(nil),           // 9: fabric.enforcement.Stream
 }
 var file_internal_controller_enforcement_exchange_proto_depIdxs = []int32{
-	8,  // 0: fabric.enforcement.Report.streams:type_name -> fabric.enforcement.Stream
-	7,  // 1: fabric.enforcement.Report.floor:type_name -> fabric.enforcement.Floor
-	6,  // 2: fabric.enforcement.Report.relayed:type_name -> fabric.enforcement.RelayedStreams
-	8,  // 3: fabric.enforcement.Report.unclosed_streams:type_name -> fabric.enforcement.Stream
+	9,  // 0: fabric.enforcement.Report.streams:type_name -> fabric.enforcement.Stream
+	8,  // 1: fabric.enforcement.Report.floor:type_name -> fabric.enforcement.Floor
+	6,  // 2: fabric.enforcement.Report.forwarded:type_name -> fabric.enforcement.ForwardedStreams
+	9,  // 3: fabric.enforcement.Report.unclosed_streams:type_name -> fabric.enforcement.Stream
 	3,  // 4: fabric.enforcement.Report.page:type_name -> fabric.enforcement.ChangePage
 	4,  // 5: fabric.enforcement.ChangePage.changes:type_name -> fabric.enforcement.PendingChange
 	5,  // 6: fabric.enforcement.PendingChange.earlier_versions:type_name -> fabric.enforcement.EarlierVersion
-	8,  // 7: fabric.enforcement.RelayedStreams.streams:type_name -> fabric.enforcement.Stream
-	0,  // 8: fabric.enforcement.Stream.state:type_name -> fabric.enforcement.StreamState
-	1,  // 9: fabric.enforcement.Stream.disk_state:type_name -> fabric.enforcement.DiskState
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 7: fabric.enforcement.ForwardedStreams.streams:type_name -> fabric.enforcement.Stream
+	7,  // 8: fabric.enforcement.ForwardedStreams.status:type_name -> fabric.enforcement.ForwardedStatus
+	0,  // 9: fabric.enforcement.Stream.state:type_name -> fabric.enforcement.StreamState
+	1,  // 10: fabric.enforcement.Stream.disk_state:type_name -> fabric.enforcement.DiskState
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_enforcement_exchange_proto_init() }
@@ -895,7 +1003,7 @@ func file_internal_controller_enforcement_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_enforcement_exchange_proto_rawDesc), len(file_internal_controller_enforcement_exchange_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,7 @@ func (t *Tracker) resetAppliedVersions(floorVersion uint64) {
 	t.index.ResetAppliedVersions()
 	t.unsentVersions.moveVersions(&t.unsent)
 	t.unsent.HostIds, t.unsent.Versions = nil, nil
+	clear(t.relayVersions)
 	if floor := t.floor.Load(); floor != nil {
 		t.floor.Store(&Floor{MembershipIndex: floor.MembershipIndex, Version: floorVersion})
 	}
@@ -76,7 +77,7 @@ func (t *Tracker) mergeVersions(received peerReport) (isConsumed bool) {
 	hasAdvanced := false
 	for i, hostID := range report.HostIds {
 		if version := report.Versions[i]; t.index.RaiseAppliedVersion(hostID, version) {
-			t.relayVersion(hostID, version)
+			t.forwardVersion(hostID, version)
 			hasAdvanced = true
 		}
 	}

@@ -22,7 +22,7 @@ func (t *Tracker) exchangePages(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			t.requestPage(t.transport.Broadcast)
+			t.requestPage(t.broadcastToVoters)
 		case received := <-t.pageReports:
 			t.handlePageReport(received.report, func(payload []byte) { t.transport.Send(received.replicaName, payload) })
 		}

@@ -8,19 +8,40 @@ import (
 // stallTimeout covers a lost keepalive, which TCP repairs one round trip after the next one.
 const stallTimeout = 3 * keepaliveInterval
 
-func (table *streamTable) isSilent(now time.Time) bool {
-	return now.Sub(table.lastReportTime) > stallTimeout
+// getSilence returns for how long the replica had sent no report at now, and no acknowledgment. The times of a forwarded
+// table end at the leader's last report, because a silent leader says nothing about the others.
+func (table *streamTable) getSilence(now time.Time) (withoutReports, withoutAcknowledgments time.Duration) {
+	status := table.forwardedStatus
+	if status == nil {
+		return now.Sub(table.lastReportTime), now.Sub(table.lastAdvanceTime)
+	}
+	offset := min(now.Sub(table.lastReportTime), 0)
+	return offset + time.Duration(status.SilenceMilliseconds)*time.Millisecond, offset + time.Duration(status.IdleMilliseconds)*time.Millisecond
+}
+
+// A Condition is what a replica reports about itself.
+type Condition struct {
+	IsLagging bool
+	// StreamCapacity is the most streams that it admits, or 0 if that is unknown.
+	StreamCapacity int
+	// CongestedNetworkIDs is immutable.
+	CongestedNetworkIDs []uint64
 }
 
 // A Load describes the switches of one replica.
 type Load struct {
 	// StreamCount includes the streams whose switch does not answer.
 	StreamCount int
-	IsLagging   bool
+	IsRelay     bool
+	Condition
 }
 
-// SetLagging sets what this replica reports as Load.IsLagging.
-func (t *Tracker) SetLagging(isLagging bool) { t.isLagging.Store(isLagging) }
+// SetCondition sets what this replica reports.
+func (t *Tracker) SetCondition(condition Condition) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.streams[localSource].Condition = condition
+}
 
 // ListLoads returns, by name, the loads of this replica and of those whose reports are not overdue at now.
 func (t *Tracker) ListLoads(now time.Time) map[string]Load {
@@ -28,10 +49,8 @@ func (t *Tracker) ListLoads(now time.Time) map[string]Load {
 	defer t.mutex.Unlock()
 	loads := map[string]Load{}
 	for name, table := range t.iterateActiveTables() {
-		if name == LocalReplica {
-			loads[name] = Load{len(table.byHostID), t.isLagging.Load()}
-		} else if !table.isSilent(now) {
-			loads[name] = Load{len(table.byHostID), table.isLagging}
+		if silence, _ := table.getSilence(now); name == LocalReplica || silence <= stallTimeout {
+			loads[name] = Load{len(table.byHostID), t.isRelay(name), table.Condition}
 		}
 	}
 	return loads
@@ -55,8 +74,9 @@ func (t *Tracker) listSilentHosts(now time.Time) (withoutReports, withoutAcknowl
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for name, table := range t.iterateActiveTables() {
-		isSilent, list := table.isSilent(now), &withoutAcknowledgments
-		if name == LocalReplica || !isSilent && now.Sub(table.lastAdvanceTime) <= stallTimeout {
+		silence, idleDuration := table.getSilence(now)
+		isSilent, list := silence > stallTimeout, &withoutAcknowledgments
+		if name == LocalReplica || !isSilent && idleDuration <= stallTimeout {
 			continue
 		}
 		if isSilent {

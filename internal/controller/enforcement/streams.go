@@ -14,7 +14,7 @@ const LocalReplica = ""
 // A streamSource is a replica whose streams this tracker knows, from its own reports or through the leader.
 type streamSource struct {
 	replicaName string
-	isRelayed   bool
+	isForwarded bool
 }
 
 var localSource = streamSource{replicaName: LocalReplica}
@@ -26,8 +26,10 @@ type streamTable struct {
 	lastReportTime  time.Time
 	lastAdvanceTime time.Time // When a report last raised an applied version.
 	isSuspended     bool      // The replica is silent, so its streams count as disconnected.
-	isLagging       bool      // As in its last broadcast.
 	isComplete      bool      // A complete report has arrived.
+	Condition                 // As in its last broadcast.
+	// forwardedStatus is the leader's latest, if the table is forwarded. It may be nil.
+	forwardedStatus *ForwardedStatus
 }
 
 func newStreamTable() *streamTable {
@@ -137,11 +139,11 @@ func (t *Tracker) CountStreams() map[string]int {
 	return counts
 }
 
-// iterateActiveTables yields one table for each replica that is reporting. Its own reports precede relayed ones.
+// iterateActiveTables yields one table for each replica that is reporting. Its own reports precede forwarded ones.
 func (t *Tracker) iterateActiveTables() iter.Seq2[string, *streamTable] {
 	return func(yield func(string, *streamTable) bool) {
 		for source, table := range t.streams {
-			isRedundant := source.isRelayed && t.isActive(streamSource{replicaName: source.replicaName})
+			isRedundant := source.isForwarded && t.isActive(streamSource{replicaName: source.replicaName})
 			if !table.isSuspended && !isRedundant && !yield(source.replicaName, table) {
 				return
 			}
@@ -171,13 +173,13 @@ func (t *Tracker) mergeDirectStreams(replicaName string, report *Report) {
 	wasActive := t.isActive(source)
 	t.mergeStreams(source, report.Streams, report.Complete)
 	if isBroadcast := report.QueryId == 0 && report.ReplyId == 0 && report.MissingVersion == 0 && report.Page == nil; isBroadcast {
-		t.streams[source].isLagging = report.IsLagging
+		t.streams[source].Condition = Condition{report.IsLagging, int(report.StreamCapacity), report.CongestedNetworkIds}
 	}
 	if report.Complete || !wasActive {
 		streams := slices.Collect(maps.Values(t.streams[source].byHostID))
-		t.relayStreams(&RelayedStreams{ReplicaName: replicaName, Streams: streams, Complete: true})
+		t.forwardStreams(&ForwardedStreams{ReplicaName: replicaName, Streams: streams, Complete: true, Status: t.getForwardedStatus(t.streams[source])})
 	} else if len(report.Streams) > 0 {
-		t.relayStreams(&RelayedStreams{ReplicaName: replicaName, Streams: report.Streams})
+		t.forwardStreams(&ForwardedStreams{ReplicaName: replicaName, Streams: report.Streams})
 	}
 }
 
@@ -216,8 +218,8 @@ func (t *Tracker) suspendSource(source streamSource) {
 		return
 	}
 	t.streams[source].isSuspended = true
-	if !source.isRelayed {
-		t.relayStreams(&RelayedStreams{ReplicaName: source.replicaName, Suspended: true})
+	if !source.isForwarded {
+		t.forwardStreams(&ForwardedStreams{ReplicaName: source.replicaName, Suspended: true})
 	}
 }
 

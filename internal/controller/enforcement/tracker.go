@@ -38,7 +38,6 @@ type Tracker struct {
 	flushSignal    chan struct{}
 	flushTimer     *time.Timer
 	isTimerSet     atomic.Bool
-	isLagging      atomic.Bool
 	// historySignal makes Run merge the deferred reports, if hasDeferred is set.
 	historySignal chan struct{}
 	hasDeferred   atomic.Bool
@@ -50,9 +49,12 @@ type Tracker struct {
 	deferred        []peerReport             // Their anchors are ahead of history.
 	unsent          Report                   // What the next broadcast carries, beside unsentVersions.
 	answers         []peerReport             // To queries; sent when the mutex is released.
-	isRelaying      bool
+	isForwarding    bool
 	queries         map[uint64]chan peerReport
 	lastQueryID     uint64
+	// stallEndTime is that of the last keepalive that was overdue.
+	keepaliveTime, stallEndTime time.Time
+	relayExchange
 }
 
 // NewTracker returns a tracker that knows no applied version.
@@ -66,6 +68,7 @@ func NewTracker(transport Transport, registerer prometheus.Registerer) *Tracker 
 		pageReports:     make(chan peerReport, replyQueueLength),
 		streams:         map[streamSource]*streamTable{localSource: newStreamTable()},
 		unclosedStreams: map[uint64]streamHistory{},
+		relayExchange:   relayExchange{relayVersions: map[uint64]uint64{}, incompleteRelays: map[string]bool{}},
 		queries:         map[uint64]chan peerReport{},
 		lastQueryID:     rand.Uint64N(1 << 62), // A late reply to an earlier process must match no query.
 	}

@@ -90,7 +90,7 @@ func TestSilentReplicaIsSuspendedAndReconnectionReplacesItsStreams(t *testing.T)
 		require.Equal(t, "disconnected", getReason(b, 1))
 
 		n.setUnreachable()
-		a.ResendState()
+		a.ResendState("b")
 		synctest.Wait()
 		require.Equal(t, "applying", getReason(b, 1))
 		require.Equal(t, "disconnected", getReason(b, 2))
@@ -149,7 +149,7 @@ func TestDecommissionedHostIsNotReportedAndIsFreed(t *testing.T) {
 		a.Index().AddChanges(pending.Change{Scope: span.Scope{Version: 6}, Hosts: []pending.Host{{ID: 1, IsRemoved: true}}})
 		advanceTime(maxReportDelay)
 		n.setUnreachable()
-		a.ResendState()
+		a.ResendState("b")
 		synctest.Wait()
 		require.Equal(t, map[uint64]uint64{2: 5}, maps.Collect(b.Index().IterateAppliedVersions()))
 		require.Zero(t, b.CountStreams()["a"])
@@ -226,7 +226,7 @@ func TestLaggingReplicaDefersBoundedReportsAndCatchesUp(t *testing.T) {
 		a.SetHistory(newHistory(t, version, 0xa))
 		for hostID := range uint64(hostCount) {
 			a.RecordAcknowledgment(hostID, version)
-			a.transport.Broadcast(a.takeUnsentReport())
+			a.broadcastToVoters(a.takeUnsentReport())
 		}
 		require.Len(t, b.deferred, maxDeferredReportCount)
 		b.SetHistory(newHistory(t, version, 0xa))
@@ -237,7 +237,7 @@ func TestLaggingReplicaDefersBoundedReportsAndCatchesUp(t *testing.T) {
 	})
 }
 
-func TestLeaderRelaysReportsBetweenFollowers(t *testing.T) {
+func TestLeaderForwardsReportsBetweenFollowers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t, "leader", "a", "b")
 		n.cutLink = [2]string{"a", "b"}
@@ -246,7 +246,7 @@ func TestLeaderRelaysReportsBetweenFollowers(t *testing.T) {
 			go tracker.Run(t.Context())
 		}
 		connectHosts(a, 1)
-		leader.SetRelaying(true)
+		leader.SetForwarding(true)
 		connectHosts(a, 2)
 		advanceTime(2*reportTimeout + maxReportDelay)
 		require.Equal(t, map[string]int{"a": 2, "leader": 0, LocalReplica: 0}, b.CountStreams())

@@ -21,7 +21,7 @@ func TestKnownBugRestoredReplicaAdoptsAnUnclosedStreamOfTheFormerCluster(t *test
 		advanceTime(maxReportDelay)
 		require.Nil(t, restored.GetUnclosedStream(1))
 		n.setUnreachable()
-		former.ResendState()
+		former.ResendState("b")
 		advanceTime(maxReportDelay)
 		require.Zero(t, restored.GetAppliedVersion(1))
 		testutil.ExpectKnownBug(t, "restore-marks-reinstalled-host-duplicate", restored.GetUnclosedStream(1) == nil)

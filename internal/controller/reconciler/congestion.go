@@ -1,7 +1,9 @@
 package reconciler
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -74,8 +76,16 @@ func (b *backlog) findCongestedNetworks() map[uint64]bool {
 // IsCongested reports whether a network's changes are published faster than its switches take them. Its further commits, except
 // revocations, should wait until the result is false. It takes no lock.
 func (r *Reconciler) IsCongested(networkID uint64) bool {
-	isCongested := r.congestedNetworks.Load()
-	return isCongested != nil && (*isCongested)[networkID]
+	local, relayed := r.congestedNetworks.Load(), r.relayCongestion.Load()
+	return local != nil && (*local)[networkID] || relayed != nil && (*relayed)[networkID]
+}
+
+// listCongestedNetworks omits those that only relays report.
+func (r *Reconciler) listCongestedNetworks() []uint64 {
+	if isCongested := r.congestedNetworks.Load(); isCongested != nil {
+		return slices.Collect(maps.Keys(*isCongested))
+	}
+	return nil
 }
 
 // updateCongestion requires r.store.mutex.

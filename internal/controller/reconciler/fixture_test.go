@@ -53,8 +53,9 @@ type fixture struct {
 
 type noPeers struct{}
 
-func (noPeers) Send(string, []byte) {}
-func (noPeers) Broadcast([]byte)    {}
+func (noPeers) Send(string, []byte)        {}
+func (noPeers) Broadcast([]byte, []string) {}
+func (noPeers) ListRelays() []string       { return nil }
 
 func newFixture(t *testing.T) *fixture {
 	authority, err := pki.NewAuthority()

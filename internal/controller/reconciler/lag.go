@@ -31,11 +31,17 @@ func (r *Reconciler) hasLagged() bool {
 // replicas, which need their commit proofs.
 func (r *Reconciler) updateLag() {
 	hasLagged, peerCount := r.hasLagged(), 0
-	r.config.Tracker.SetLagging(hasLagged)
+	r.config.Tracker.SetCondition(enforcement.Condition{
+		IsLagging: hasLagged, StreamCapacity: r.acceptor.GetStreamCapacity(), CongestedNetworkIDs: r.listCongestedNetworks(),
+	})
+	r.relayCongestion.Store(new(r.config.Tracker.FindCongestedNetworks()))
 	isShared := hasLagged && !r.isIsolated.Load()
 	if isShared {
-		for name, load := range r.config.Tracker.ListLoads(time.Now().Add(-r.getFailoverDelay())) {
-			if name != enforcement.LocalReplica {
+		loads := r.config.Tracker.ListLoads(time.Now().Add(-r.getFailoverDelay()))
+		// The load that several relays cannot carry would only overload the voters too.
+		ignoresVoters := loads[enforcement.LocalReplica].IsRelay && countRelays(loads) > 1
+		for name, load := range loads {
+			if name != enforcement.LocalReplica && (load.IsRelay || !ignoresVoters) {
 				isShared, peerCount = isShared && load.IsLagging, peerCount+1
 			}
 		}

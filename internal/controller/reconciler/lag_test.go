@@ -44,7 +44,7 @@ func TestRedirectsWaitForTheEndOfAnyLagAndKeepTheStream(t *testing.T) {
 		require.Zero(t, metricstest.ToFloat64(f.reconciler.metrics.redirects))
 
 		f.confirmationAge.Store(0)
-		time.Sleep(redirectTimeout)
+		time.Sleep(5 * time.Second)
 		// No switch follows its redirect. With 14 of the 20 streams, the difference would be tolerated.
 		require.EqualValues(t, 6, metricstest.ToFloat64(f.reconciler.metrics.redirects))
 		require.EqualValues(t, len(switches), metricstest.ToFloat64(f.reconciler.metrics.switches))

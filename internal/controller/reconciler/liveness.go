@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/placement"
 	"norvale.example/fabric/internal/platform/wallclock"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -24,7 +25,7 @@ const (
 )
 
 func (r *Reconciler) runMaintenance(ctx context.Context) {
-	ticks, balanceTicks, decayTicks := time.Tick(tickInterval), time.Tick(balanceInterval), time.Tick(loadTimeConstant)
+	ticks, balanceTicks, decayTicks := time.Tick(tickInterval), time.Tick(placement.Interval), time.Tick(loadTimeConstant)
 	stallTicks := time.Tick(stallCheckInterval)
 	var announced *protocol.ReplicaList
 	for {

@@ -127,6 +127,7 @@ type Reconciler struct {
 
 	store             logStore
 	congestedNetworks atomic.Pointer[map[uint64]bool]
+	relayCongestion   atomic.Pointer[map[uint64]bool]
 	shards            [shardCount]*shard
 	// hasCompleteReports is set once Source.HasCompleteReports has returned true.
 	hasCompleteReports atomic.Bool
@@ -149,7 +150,7 @@ func New(config Config) *Reconciler {
 		store:           logStore{logs: updatelog.Store{}, loads: loadTable{}, backlog: backlog{sizes: map[uint64]int{}}},
 		standbys:        map[uint64]*session{},
 	}
-	r.acceptor, r.balance.redirectTimes = newAcceptor(r), map[*session]time.Time{}
+	r.acceptor = newAcceptor(r)
 	for index := range r.shards {
 		r.shards[index] = newShard(r)
 	}

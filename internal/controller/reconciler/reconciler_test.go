@@ -310,24 +310,6 @@ func testCertificateRenewalUsesTheStreamIdentity(t *testing.T) {
 	require.Equal(t, "request for host-1", string(message.CertificateResponse.CertificatePem))
 }
 
-func TestRedirectsConvergeWithoutOscillation(t *testing.T) {
-	counts := map[string]int{"a": 1000, "b": 1000, "c": 0}
-	movedCount := 0
-	for range 200 {
-		for own := range counts {
-			view, addresses := map[string]int{enforcement.LocalReplica: counts[own]}, map[string]string{}
-			for name, count := range counts {
-				view[name], addresses[name] = count, name
-			}
-			if address, count := planRedirects(view, addresses); count > 0 {
-				counts[own], counts[address], movedCount = counts[own]-count, counts[address]+count, movedCount+count
-			}
-		}
-	}
-	require.InDelta(t, 667, counts["c"], 667/8)
-	require.Equal(t, counts["c"], movedCount)
-}
-
 func TestQueuedConnectionWritesInOrderWithoutBlocking(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

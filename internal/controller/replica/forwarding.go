@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -38,12 +41,19 @@ func (r *Replica) forwardQuery(ctx context.Context, replicaName string, hostID u
 	if err != nil {
 		return nil, err
 	}
-	encoded, err = r.transport.Call(ctx, replicaName, transport.KindDiagnostics, append(binary.AppendUvarint(nil, hostID), encoded...))
-	if err != nil {
+	member, isMember := r.node.GetMembership().FindByName(replicaName) // Relays are not each other's peers.
+	if !isMember {
+		return nil, fmt.Errorf("%w: replica %q is not a member", reconciler.ErrNotConnected, replicaName)
+	}
+	call := transport.Request{
+		Name: replicaName, Address: member.PeerAddress, Kind: transport.KindDiagnostics, Body: append(binary.AppendUvarint(nil, hostID), encoded...),
+	}
+	var reply bytes.Buffer
+	if err := r.transport.CallTransfer(ctx, call, &reply); err != nil {
 		return nil, err
 	}
 	response := new(protocol.DiagnosticResponse)
-	return response, response.UnmarshalVT(encoded)
+	return response, response.UnmarshalVT(reply.Bytes())
 }
 
 // handleForwardedQuery writes keepaliveField while it waits, so that the call does not time out during a long upload.

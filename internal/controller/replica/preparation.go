@@ -117,9 +117,20 @@ func (p *preparer) prepareOnAllReplicas(ctx context.Context, encoded []byte, sto
 	defer cancelCalls()
 	startCalls := sync.OnceFunc(func() {
 		for _, member := range p.node.GetMembers() {
-			if member.Name != p.transport.Name() && p.transport.IsResponsive(member.Name) {
-				// A replica whose call fails applies the entry without a preparation.
-				calls.Go(func() { _, _ = p.transport.Call(callCtx, member.Name, transport.KindPreparation, encoded) })
+			// A replica whose call fails applies the entry without a preparation.
+			call := func(ctx context.Context) {
+				_, _ = p.transport.Call(ctx, member.Name, transport.KindPreparation, encoded)
+			}
+			switch {
+			case member.Name == p.transport.Name() || !p.transport.IsResponsive(member.Name):
+			case member.Relay: // No commit waits for a relay.
+				go func() {
+					ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), CallTimeout)
+					defer cancel()
+					call(ctx)
+				}()
+			default:
+				calls.Go(func() { call(callCtx) })
 			}
 		}
 	})

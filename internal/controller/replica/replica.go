@@ -70,7 +70,8 @@ type Replica struct {
 	// earlyMachines maps a host id to the intent.Machine that dialed before the state was loaded.
 	earlyMachines sync.Map
 	// quorumReportTime is when HasCompleteReports first had the reports of the leader or of a majority.
-	quorumReportTime time.Time
+	quorumReportTime   time.Time
+	firstConfirmedTime atomic.Pointer[time.Time]
 
 	mutex          sync.RWMutex
 	state          *intent.State
@@ -95,7 +96,7 @@ func Open(config Config) (*Replica, error) {
 		Listener: config.PeerListener, Network: config.Network, Address: config.PeerListener.Addr().String(),
 		Credentials: config.Credentials, Logger: config.Logger,
 	})
-	r.tracker = newTracker(r.transport, config)
+	r.tracker = newTracker(r)
 	var err error
 	r.agreement, err = agreement.NewMonitor(agreement.Config{
 		Directory: config.Consensus.Directory, Peers: r.transport, GetHashChain: r.GetHashChain, GetLastCommitTime: r.getLastCommitTime,
@@ -111,7 +112,7 @@ func Open(config Config) (*Replica, error) {
 		TLS:        config.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert),
 		Registerer: config.Registerer, Logger: config.Logger,
 		Process: acceptor.Process{
-			GetDescriptorLimit: config.GetDescriptorLimit, IsStarting: r.isStarting,
+			GetDescriptorLimit: config.GetDescriptorLimit, IsStarting: r.isStarting, HasRelays: r.hasRunningRelay,
 			GetStartupDone: func() <-chan struct{} { return r.node.StartupDone() },
 		},
 	})

@@ -19,8 +19,8 @@ import (
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-// startRelay forwards the connections of listener to address. copyUplink copies what their clients send.
-func startRelay(t *testing.T, listener net.Listener, address string, copyUplink func(io.Writer, io.Reader)) {
+// startProxy forwards the connections of listener to address. copyUplink copies what their clients send.
+func startProxy(t *testing.T, listener net.Listener, address string, copyUplink func(io.Writer, io.Reader)) {
 	dial := testutil.GetDialFunc(t)
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
@@ -61,7 +61,7 @@ func copyWithDelay(destination io.Writer, source io.Reader) {
 func (c *cluster) restartWithLongRoundTrips() (leaderIndex int) {
 	c.wrapPeerListener = func(public net.Listener) net.Listener {
 		private := testutil.Listen(c.t, "127.0.0.1:0")
-		startRelay(c.t, public, private.Addr().String(), copyWithDelay)
+		startProxy(c.t, public, private.Addr().String(), copyWithDelay)
 		return private
 	}
 	for _, stop := range c.stops {
@@ -111,10 +111,10 @@ func testAcknowledgmentsAndMachineFaultsCountAtLongRoundTrips(t *testing.T) {
 	testutil.WaitUntil(t, "the verdict is committed", func() bool { return len(leader.GetMachineFaults().Faults) == 1 })
 }
 
-// startSlowUplink relays to replicaAddress. Its clients send 10 bytes a second until slowUntil, in Unix nanoseconds.
-func startSlowUplink(t *testing.T, replicaAddress string) (relayAddress string, slowUntil *atomic.Int64) {
+// startSlowUplink forwards to replicaAddress. Its clients send 10 bytes a second until slowUntil, in Unix nanoseconds.
+func startSlowUplink(t *testing.T, replicaAddress string) (proxyAddress string, slowUntil *atomic.Int64) {
 	listener, slowUntil := testutil.Listen(t, "127.0.0.1:0"), new(atomic.Int64)
-	startRelay(t, listener, replicaAddress, func(destination io.Writer, source io.Reader) {
+	startProxy(t, listener, replicaAddress, func(destination io.Writer, source io.Reader) {
 		for _, err := io.CopyN(destination, source, 1); err == nil; _, err = io.CopyN(destination, source, 1) {
 			if time.Now().UnixNano() < slowUntil.Load() {
 				time.Sleep(100 * time.Millisecond)

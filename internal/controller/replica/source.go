@@ -144,7 +144,7 @@ func (s targetSource) ForwardQuery(ctx context.Context, replicaName string, host
 func (s targetSource) ListSwitchAddresses() map[string]string {
 	addresses := map[string]string{}
 	for _, member := range s.node.GetMembers() {
-		if member.Voter {
+		if member.Voter || member.Relay && member.ID != 0 {
 			addresses[s.getTrackerName(member.Name)] = member.SwitchAddress
 		}
 	}

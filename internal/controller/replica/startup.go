@@ -12,7 +12,11 @@ const (
 )
 
 // isStarting reports whether the replica has never been current, and either has a leader or still expects one soon.
+// A voter's start lasts longer while relays run.
 func (r *Replica) isStarting() bool {
+	if r.awaitsRelays() {
+		return true
+	}
 	if !r.node.GetConfirmedTime().IsZero() {
 		return false
 	}

@@ -23,20 +23,26 @@ var errMembershipChanged = errors.New("the membership changed during the read")
 
 // reportTransport implements enforcement.Transport. A dropped message reconnects the peer, and
 // that triggers a complete report.
-type reportTransport struct{ peers *transport.Transport }
+type reportTransport struct{ replica *Replica }
 
 func (t reportTransport) Send(replicaName string, payload []byte) {
-	t.peers.Send(replicaName, transport.KindEnforcement, payload)
+	t.replica.transport.Send(replicaName, transport.KindEnforcement, payload)
 }
 
-func (t reportTransport) Broadcast(payload []byte) {
-	t.peers.Broadcast(transport.KindEnforcement, payload)
+func (t reportTransport) Broadcast(payload []byte, excludedNames []string) {
+	t.replica.transport.BroadcastExcept(transport.KindEnforcement, payload, excludedNames)
 }
 
-func newTracker(peers *transport.Transport, config Config) *enforcement.Tracker {
-	tracker := enforcement.NewTracker(reportTransport{peers}, config.Registerer)
+func (t reportTransport) ListRelays() []string { return t.replica.listRelayNames() }
+
+func newTracker(r *Replica) *enforcement.Tracker {
+	peers, config := r.transport, r.config
+	if r.IsRelay() { // It learns of the other relays' acknowledgments late, so its latencies would be too high.
+		config.Registerer = nil
+	}
+	tracker := enforcement.NewTracker(reportTransport{r}, config.Registerer)
 	tracker.SetReplicaName(peers.Name())
-	peers.OnConnect(func(string) { tracker.ResendState() })
+	peers.OnConnect(tracker.ResendState)
 	peers.OnDisconnect(tracker.SuspendReplica)
 	peers.HandleMessage(transport.KindEnforcement, func(replicaName string, payload []byte) {
 		if err := tracker.HandleReport(replicaName, payload); err != nil {
@@ -58,7 +64,7 @@ func (r *Replica) runMaintenance(ctx context.Context) {
 			pruner.pruneSpans(ctx)
 			r.deleteUnregisteredHosts()
 		case <-membershipTicks:
-			r.tracker.SetRelaying(r.isLeader())
+			r.tracker.SetForwarding(r.isLeader())
 			if observed != nil && r.node.GetMembership().Index == observed.MembershipIndex {
 				continue
 			}

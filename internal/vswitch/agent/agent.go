@@ -87,10 +87,14 @@ type Config struct {
 	ReplicaAddresses []string
 	// FormerReplicaAddresses are those of ReplicaAddresses that the last list of members lacked.
 	FormerReplicaAddresses []string
+	// FallbackAddresses are that field of the last saved protocol.ReplicaList.
+	FallbackAddresses []string
 	// UseStaticReplicas dials no address that only a member list or a redirect names.
 	UseStaticReplicas bool
 	// SaveReplicaAddresses receives each list of members.
-	SaveReplicaAddresses func(addresses []string)
+	SaveReplicaAddresses func(addresses, fallbackAddresses []string)
+	// OnResync, if set, precedes the publication of each resync. address is that of its replica.
+	OnResync func(address string)
 	// Dial connects to a replica. It leaves the TLS handshake to the caller.
 	// The connection fails within seconds if the replica's machine becomes unreachable.
 	Dial func(ctx context.Context, address string) (Connection, error)
@@ -171,6 +175,7 @@ func New(config Config) *Agent {
 	for _, address := range config.FormerReplicaAddresses {
 		a.replicas.addReplica(address).isMember = false
 	}
+	a.replicas.setFallbacks(config.FallbackAddresses)
 	a.replicas.startTime = time.Now()
 	return a
 }

@@ -222,7 +222,7 @@ func runWithReplicas(t *testing.T, hasAdmission bool, test func(*testing.T, *har
 		h := &harness{hasAdmission: hasAdmission, source: flowtabletest.NewSource(), modes: map[string]replicaMode{}, requests: map[string][]*protocol.AdmissionRequest{}}
 		h.source.AddPorts(1)
 		h.agent = New(Config{
-			ReplicaAddresses: []string{"a", "b", "c"}, SaveReplicaAddresses: func([]string) {}, Dial: h.dialReplica,
+			ReplicaAddresses: []string{"a", "b", "c"}, SaveReplicaAddresses: func(_, _ []string) {}, Dial: h.dialReplica,
 			Store: h, Stored: tablestore.State{Table: flowtable.NewTable(1)}, StoredTableTimeout: storedTableTimeout,
 			Forwarder: h, Timer: virtualTimer{time.NewTimer(time.Hour), make(chan struct{})}, Logger: slog.New(slog.DiscardHandler),
 		})

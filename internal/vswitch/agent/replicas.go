@@ -52,7 +52,9 @@ var (
 type replica struct {
 	address  string
 	isMember bool
-	stream   *stream // nil while there is none.
+	// isFallback marks a voter of a cluster with relays.
+	isFallback bool
+	stream     *stream // nil while there is none.
 	// lastUseTime is when the latest stream ended.
 	lastUseTime time.Time
 	retryTime   time.Time
@@ -124,6 +126,25 @@ func (s *replicaSet) setMembers(addresses []string) {
 	for _, address := range addresses {
 		s.addReplica(address).isMember = true
 	}
+}
+
+func (s *replicaSet) setFallbacks(addresses []string) {
+	for _, known := range s.replicas {
+		known.isFallback = slices.Contains(addresses, known.address)
+	}
+}
+
+// isUntriedRelay reports whether candidate is no fallback, and has had no stream since the switch was last current.
+func (s *replicaSet) isUntriedRelay(candidate *replica) bool {
+	return !candidate.isFallback && candidate.isMember && candidate.lastUseTime.Before(getLaterTime(s.freshUntil, s.startTime))
+}
+
+// isBetterCandidate puts a fallback after each untried relay, and otherwise prefers the least recently used replica.
+func (s *replicaSet) isBetterCandidate(candidate, selected *replica) bool {
+	if candidate.isFallback && s.isUntriedRelay(selected) || selected.isFallback && s.isUntriedRelay(candidate) {
+		return selected.isFallback
+	}
+	return candidate.lastUseTime.Before(selected.lastUseTime)
 }
 
 // scheduleAttempt opens another stream after delay, but not before hedgeTime.
@@ -198,7 +219,7 @@ func (s *replicaSet) getIdleDuration(now time.Time) time.Duration {
 	return duration
 }
 
-// selectReplica returns an available replica: the preferred one, that of the standby, or else the least recently used one.
+// selectReplica returns an available replica: the preferred one, that of the standby, or else the best candidate.
 func (s *replicaSet) selectReplica(now time.Time) (selected *replica) {
 	for _, candidate := range s.replicas {
 		switch {
@@ -206,7 +227,7 @@ func (s *replicaSet) selectReplica(now time.Time) (selected *replica) {
 		case candidate == s.preferred:
 			return candidate
 		case s.hasReadyStandby(selected):
-		case selected == nil || s.hasReadyStandby(candidate) || candidate.lastUseTime.Before(selected.lastUseTime):
+		case selected == nil || s.hasReadyStandby(candidate) || s.isBetterCandidate(candidate, selected):
 			selected = candidate
 		}
 	}

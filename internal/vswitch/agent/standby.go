@@ -102,11 +102,18 @@ func (s *standbyState) takeStandby(target *replica) (taken *stream) {
 	return taken
 }
 
-// selectStandbyReplica returns the member without a stream that has had no connection for longest, or nil.
+// selectStandbyReplica returns the member without a stream that has had no connection for longest, or nil. It returns a
+// fallback only if there is no other.
 func (s *replicaSet) selectStandbyReplica() (selected *replica) {
+	isBetter := func(candidate *replica) bool {
+		if candidate.isFallback != selected.isFallback {
+			return selected.isFallback
+		}
+		return candidate.lastContactTime.Before(selected.lastContactTime)
+	}
 	for _, candidate := range s.replicas {
 		isEligible := candidate.isMember && !candidate.isSpare && candidate.stream == nil && (s.redirect == nil || s.redirect.replica != candidate)
-		if isEligible && (selected == nil || candidate.lastContactTime.Before(selected.lastContactTime)) {
+		if isEligible && (selected == nil || isBetter(candidate)) {
 			selected = candidate
 		}
 	}

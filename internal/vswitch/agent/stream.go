@@ -230,9 +230,11 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 		a.goroutines.Go(func() { _ = s.sendMessage(&protocol.SwitchMessage{EntryHashes: hashes}) })
 	case message.ReplicaList != nil && a.config.UseStaticReplicas:
 		a.replicas.memberCount = len(message.ReplicaList.Addresses)
+		a.replicas.setFallbacks(message.ReplicaList.FallbackAddresses)
 	case len(message.ReplicaList.GetAddresses()) > 0:
 		a.replicas.setMembers(message.ReplicaList.Addresses)
-		a.config.SaveReplicaAddresses(message.ReplicaList.Addresses)
+		a.replicas.setFallbacks(message.ReplicaList.FallbackAddresses)
+		a.config.SaveReplicaAddresses(message.ReplicaList.Addresses, message.ReplicaList.FallbackAddresses)
 	case message.PreferredAddress != "" && (!a.config.UseStaticReplicas || a.replicas.findReplica(message.PreferredAddress) != nil):
 		a.replicas.startRedirect(message.PreferredAddress)
 	case message.DiagnosticRequest != nil:
@@ -267,6 +269,9 @@ func (a *Agent) handleDelta(s *stream, delta *protocol.Delta, isFresh bool) (*pr
 	event := appliedreport.Applied
 	if !s.isSynchronized {
 		event = appliedreport.Synchronized
+		if a.config.OnResync != nil {
+			a.config.OnResync(s.replica.address)
+		}
 	}
 	updateSize := s.assembler.size + len(delta.Updates)
 	reply := &protocol.SwitchMessage{Acknowledgment: a.applyDelta(&s.assembler, delta, event)}

@@ -1334,8 +1334,10 @@ type ReplicaList struct {
 	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// The least time, on average, that the switch should wait before it opens or replaces a standby.
 	StandbyDelayMilliseconds uint32 `protobuf:"varint,2,opt,name=standby_delay_milliseconds,json=standbyDelayMilliseconds,proto3" json:"standby_delay_milliseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Those of addresses that the switch dials only after it has tried the others. They are the voters of a cluster with relays.
+	FallbackAddresses []string `protobuf:"bytes,3,rep,name=fallback_addresses,json=fallbackAddresses,proto3" json:"fallback_addresses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaList) Reset() {
@@ -1380,6 +1382,13 @@ func (x *ReplicaList) GetStandbyDelayMilliseconds() uint32 {
 		return x.StandbyDelayMilliseconds
 	}
 	return 0
+}
+
+func (x *ReplicaList) GetFallbackAddresses() []string {
+	if x != nil {
+		return x.FallbackAddresses
+	}
+	return nil
 }
 
 // Disconnect is the last message of a stream that the replica ends deliberately.
@@ -2258,10 +2267,11 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"tunnel_mtu\x18\x04 \x01(\rR\ttunnelMtu\x12-\n" +
 	"\x12write_milliseconds\x18\x05 \x01(\rR\x11writeMilliseconds\"A\n" +
 	"\fPendingWrite\x121\n" +
-	"\x14elapsed_milliseconds\x18\x01 \x01(\rR\x13elapsedMilliseconds\"i\n" +
+	"\x14elapsed_milliseconds\x18\x01 \x01(\rR\x13elapsedMilliseconds\"\x98\x01\n" +
 	"\vReplicaList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12<\n" +
-	"\x1astandby_delay_milliseconds\x18\x02 \x01(\rR\x18standbyDelayMilliseconds\"*\n" +
+	"\x1astandby_delay_milliseconds\x18\x02 \x01(\rR\x18standbyDelayMilliseconds\x12-\n" +
+	"\x12fallback_addresses\x18\x03 \x03(\tR\x11fallbackAddresses\"*\n" +
 	"\n" +
 	"Disconnect\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reasonJ\x04\b\x02\x10\x03\"\xf1\x01\n" +

@@ -1198,6 +1198,15 @@ func (m *ReplicaList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FallbackAddresses) > 0 {
+		for iNdEx := len(m.FallbackAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FallbackAddresses[iNdEx])
+			copy(dAtA[i:], m.FallbackAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FallbackAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.StandbyDelayMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandbyDelayMilliseconds))
 		i--
@@ -2317,6 +2326,12 @@ func (m *ReplicaList) SizeVT() (n int) {
 	}
 	if m.StandbyDelayMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StandbyDelayMilliseconds))
+	}
+	if len(m.FallbackAddresses) > 0 {
+		for _, s := range m.FallbackAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5573,6 +5588,38 @@ func (m *ReplicaList) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FallbackAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FallbackAddresses = append(m.FallbackAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,8 +7,12 @@ import (
 	"slices"
 )
 
-// MaxMemberCount leaves room to add replacements to a cluster of five.
-const MaxMemberCount = 7
+const (
+	// MaxMemberCount leaves room to add replacements to a cluster of five. Relays do not count.
+	MaxMemberCount = 7
+	// MaxRelayCount bounds the leader's work for each commit.
+	MaxRelayCount = 24
+)
 
 // The errors of a rejected change.
 var (
@@ -21,12 +25,12 @@ type Action string
 
 // The actions, with the fields of Change.Member that they use.
 const (
-	// Add registers Name, or updates the addresses of the member that has it.
+	// Add registers Name and Relay, or updates the addresses of the member that has it.
 	Add Action = "add"
-	// Join retires the id of the member with Name and PeerAddress, and assigns a new one, without a
+	// Join retires the id of the member with Name, PeerAddress and Relay, and assigns a new one, without a
 	// vote, to JoinNonce.
 	Join Action = "join"
-	// Promote makes the member with Name and ID a voter.
+	// Promote makes the member with Name and ID a voter, unless it is a relay.
 	Promote Action = "promote"
 	// Remove deletes the member with Name.
 	Remove Action = "remove"
@@ -75,7 +79,7 @@ func (m *Membership) applyChange(change Change) error {
 	subject := change.Member
 	index := slices.IndexFunc(m.Members, func(member Member) bool { return member.Name == subject.Name })
 	if index < 0 && change.Action == Add {
-		index, m.Members = len(m.Members), append(m.Members, Member{Name: subject.Name})
+		index, m.Members = len(m.Members), append(m.Members, Member{Name: subject.Name, Relay: subject.Relay})
 	}
 	if index < 0 {
 		return fmt.Errorf("%w %q", ErrUnknownMember, subject.Name)
@@ -83,6 +87,9 @@ func (m *Membership) applyChange(change Change) error {
 	member := &m.Members[index]
 	switch change.Action {
 	case Add:
+		if member.Relay != subject.Relay {
+			return fmt.Errorf("%w: replica %q has relay=%t: remove it before it joins with relay=%t", ErrInvalid, member.Name, member.Relay, subject.Relay)
+		}
 		member.APIAddress, member.PeerAddress, member.SwitchAddress = subject.APIAddress, subject.PeerAddress, subject.SwitchAddress
 		return m.validateMember(*member)
 	case Join:
@@ -90,12 +97,15 @@ func (m *Membership) applyChange(change Change) error {
 			return fmt.Errorf("%w %q at %s: that name is registered at %s",
 				ErrUnknownMember, subject.Name, subject.PeerAddress, member.PeerAddress)
 		}
+		if member.Relay != subject.Relay {
+			return fmt.Errorf("%w %q with relay=%t: that name is registered with relay=%t", ErrUnknownMember, subject.Name, subject.Relay, member.Relay)
+		}
 		if member.JoinNonce != subject.JoinNonce {
 			member.ID, member.Voter, member.JoinNonce = m.NextID, false, subject.JoinNonce
 			m.NextID++
 		}
 	case Promote:
-		member.Voter = member.Voter || (member.ID != 0 && member.ID == subject.ID)
+		member.Voter = member.Voter || (member.ID != 0 && member.ID == subject.ID && !member.Relay)
 	case Remove:
 		m.Members = slices.Delete(m.Members, index, index+1)
 	default:
@@ -111,8 +121,11 @@ func (m *Membership) validateMember(member Member) error {
 	if _, _, err := net.SplitHostPort(member.PeerAddress); err != nil {
 		return fmt.Errorf("%w: peer address of replica %q: %w", ErrInvalid, member.Name, err)
 	}
-	if len(m.Members) > MaxMemberCount {
-		return fmt.Errorf("%w: %d replicas, expected at most %d", ErrInvalid, len(m.Members), MaxMemberCount)
+	if count := len(m.ListNonRelays()); count > MaxMemberCount {
+		return fmt.Errorf("%w: %d replicas, expected at most %d", ErrInvalid, count, MaxMemberCount)
+	}
+	if count := len(m.ListRelays()); count > MaxRelayCount {
+		return fmt.Errorf("%w: %d relays, expected at most %d", ErrInvalid, count, MaxRelayCount)
 	}
 	for _, other := range m.Members {
 		if other.Name != member.Name && other.PeerAddress == member.PeerAddress {

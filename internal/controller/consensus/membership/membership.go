@@ -3,6 +3,7 @@
 // Invariants:
 //   - A Raft id is assigned once, to one data directory, and never reused.
 //   - A change adds or removes at most one voter, and at least one voter remains.
+//   - A member is a relay from its addition to its removal, or never. A relay is never a voter.
 //   - Applying a change twice in a row has the effect of applying it once.
 package membership
 
@@ -22,6 +23,8 @@ type Member struct {
 	// ID is the Raft id of the current data directory, or 0 until the replica first joins.
 	ID    uint64 `json:"id,omitzero"`
 	Voter bool   `json:"voter,omitzero"`
+	// Relay marks a member that serves switches and never votes. It requires feature level 4.
+	Relay bool `json:"relay,omitzero"`
 	// JoinNonce identifies the request that obtained ID, so that its retry obtains no other.
 	JoinNonce string `json:"join_nonce,omitzero"`
 }
@@ -76,6 +79,16 @@ func (m Membership) IsRetired(id uint64) bool {
 // ListVoters returns the members that count toward a majority.
 func (m Membership) ListVoters() []Member {
 	return slices.DeleteFunc(slices.Clone(m.Members), func(member Member) bool { return !member.Voter })
+}
+
+// ListRelays returns the members that never vote.
+func (m Membership) ListRelays() []Member {
+	return slices.DeleteFunc(slices.Clone(m.Members), func(member Member) bool { return !member.Relay })
+}
+
+// ListNonRelays returns the voters, and the members that will vote once they have caught up.
+func (m Membership) ListNonRelays() []Member {
+	return slices.DeleteFunc(slices.Clone(m.Members), func(member Member) bool { return member.Relay })
 }
 
 // GetConfState returns the Raft configuration.

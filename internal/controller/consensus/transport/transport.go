@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -175,12 +176,17 @@ func (t *Transport) SendBulk(name string, kind Kind, payload []byte) bool {
 }
 
 // Broadcast sends payload to every replica of the peer set.
-func (t *Transport) Broadcast(kind Kind, payload []byte) {
+func (t *Transport) Broadcast(kind Kind, payload []byte) { t.BroadcastExcept(kind, payload, nil) }
+
+// BroadcastExcept is Broadcast without the replicas that have excludedNames.
+func (t *Transport) BroadcastExcept(kind Kind, payload []byte, excludedNames []string) {
 	t.mutex.RLock()
 	addresses := t.addresses
 	t.mutex.RUnlock()
 	for name := range addresses {
-		t.Send(name, kind, payload)
+		if !slices.Contains(excludedNames, name) {
+			t.Send(name, kind, payload)
+		}
 	}
 }
 

@@ -22,9 +22,10 @@ type host struct {
 	mutex    sync.Mutex
 	instance *instance // nil while the host is stopped.
 	// stored is the content of the disk. Its Table is nil if there is no store.
-	stored  tablestore.State
-	records Records
-	resyncs []resync
+	stored            tablestore.State
+	fallbackAddresses []string
+	records           Records
+	resyncs           []resync
 }
 
 type conditionsSnapshot struct {
@@ -36,6 +37,13 @@ func newHost(service *Service, config HostConfig) *host {
 	h := &host{HostConfig: config, service: service}
 	h.conditions.Store(&conditionsSnapshot{isReplaced: make(chan struct{})})
 	return h
+}
+
+// saveAddresses implements agent.Config.SaveReplicaAddresses. The members never change.
+func (h *host) saveAddresses(_, fallbackAddresses []string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.fallbackAddresses = fallbackAddresses
 }
 
 func (h *host) setConditions(next Conditions) (err error) {
@@ -52,7 +60,7 @@ func (h *host) setConditions(next Conditions) (err error) {
 	switch {
 	case next.IsRunning && h.instance == nil:
 		if next.ErasesStore {
-			h.stored = tablestore.State{}
+			h.stored, h.fallbackAddresses = tablestore.State{}, nil
 		}
 		h.instance = startInstance(h, next.TunnelAddress)
 	case next.IsRunning && next.Partition != previous.Partition:

@@ -3,6 +3,7 @@ package emulator
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,8 +27,8 @@ type instance struct {
 	isSynchronized chan struct{}
 	// byteCount is the traffic of all sockets, in both directions, since the previous delta.
 	byteCount atomic.Uint64
-	// lastReader is the socket that last returned data.
-	lastReader atomic.Pointer[socket]
+	// resyncAddress is that of the replica whose resync the agent applies.
+	resyncAddress atomic.Pointer[string]
 
 	// The host's mutex guards the remaining fields.
 	sockets map[*socket]struct{}
@@ -46,7 +47,9 @@ func startInstance(h *host, tunnelAddress netip.AddrPort) *instance {
 	i.table = stored.Table
 	i.agent = agent.New(agent.Config{
 		ReplicaAddresses:     h.service.replicaAddresses,
-		SaveReplicaAddresses: func([]string) {},
+		FallbackAddresses:    h.fallbackAddresses,
+		SaveReplicaAddresses: h.saveAddresses,
+		OnResync:             func(address string) { i.resyncAddress.Store(&address) },
 		Dial:                 i.dialReplica,
 		Timer:                newAgentTimer(i),
 		TunnelPort:           tunnelAddress.Port(),
@@ -90,9 +93,15 @@ func (i *instance) Publish(table *flowtable.Table, report appliedreport.Report) 
 	if report.Event != appliedreport.Synchronized {
 		return
 	}
-	reader := i.lastReader.Load()
+	replicaIndex := slices.Index(h.service.replicaAddresses, *i.resyncAddress.Load())
+	var dialTime time.Duration
+	for open := range i.sockets {
+		if open.replicaIndex == replicaIndex {
+			dialTime = max(dialTime, open.dialTime)
+		}
+	}
 	h.resyncs = append(h.resyncs, resync{before: previous, after: table, Resync: history.Resync{
-		Interval: history.Interval{Start: reader.dialTime, End: now}, Host: h.Index, Replica: reader.replicaIndex, ByteCount: i.deltaByteCount,
+		Interval: history.Interval{Start: dialTime, End: now}, Host: h.Index, Replica: replicaIndex, ByteCount: i.deltaByteCount,
 	}})
 	if !i.hasSynchronized {
 		i.hasSynchronized = true

@@ -100,7 +100,6 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	}
 	if count > 0 {
 		i.byteCount.Add(uint64(count))
-		i.lastReader.Store(s)
 	}
 	return count, err
 }

@@ -1,0 +1,129 @@
+package enforcement
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// A relay reports to the voters like a voter. It answers no query, so the voters send it only one report per keepalive. From the
+// leader's it learns the other relays' streams and loads. So the messages grow linearly with the relays. See journal/relays.md.
+
+// relayVersionInterval limits the applied versions that a voter sends to each relay: one per interval, on average.
+const relayVersionInterval = 10 * time.Microsecond
+
+// A relayExchange collects a voter's next report to the relays. Tracker.mutex guards it.
+type relayExchange struct {
+	// relayNames is immutable. It includes this replica, if that is a relay.
+	relayNames  []string
+	relayReport Report
+	// relayVersions is keyed by host id. It was last sent at relayVersionTime.
+	relayVersions    map[uint64]uint64
+	relayVersionTime time.Time
+	// incompleteRelays need a complete report.
+	incompleteRelays map[string]bool
+}
+
+// IsRelay takes a name that this package returns.
+func (t *Tracker) IsRelay(replicaName string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isRelay(replicaName)
+}
+
+func (t *Tracker) isRelay(replicaName string) bool {
+	if replicaName == LocalReplica {
+		replicaName = t.replicaName
+	}
+	return slices.Contains(t.relayNames, replicaName)
+}
+
+func (t *Tracker) reportsToRelays() bool { return len(t.relayNames) > 0 && !t.isRelay(LocalReplica) }
+
+func (t *Tracker) setRelays(names []string) {
+	for _, name := range names {
+		if !slices.Contains(t.relayNames, name) {
+			t.incompleteRelays[name] = true
+		}
+	}
+	t.relayNames = names
+}
+
+// broadcastToVoters also reaches the replicas that will vote once they have caught up.
+func (t *Tracker) broadcastToVoters(payload []byte) {
+	t.mutex.Lock()
+	excludedNames := t.relayNames
+	t.mutex.Unlock()
+	t.transport.Broadcast(payload, excludedNames)
+}
+
+// collectForRelays takes the changes of a report to the voters.
+func (t *Tracker) collectForRelays(report *Report) {
+	if !t.reportsToRelays() {
+		return
+	}
+	t.relayReport.Streams = append(t.relayReport.Streams, report.Streams...)
+	t.relayReport.Forwarded = append(t.relayReport.Forwarded, report.Forwarded...)
+	for index, hostID := range report.HostIds {
+		t.relayVersions[hostID] = max(t.relayVersions[hostID], report.Versions[index])
+	}
+}
+
+func (t *Tracker) sendRelayReports() {
+	for name, payload := range t.takeRelayReports() {
+		t.transport.Send(name, payload)
+	}
+}
+
+// takeRelayReports returns the encoded report for each relay, by name.
+func (t *Tracker) takeRelayReports() map[string][]byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	report := &t.relayReport
+	defer report.Reset()
+	defer clear(t.incompleteRelays)
+	if !t.reportsToRelays() {
+		return nil
+	}
+	if time.Since(t.relayVersionTime) >= time.Duration(len(t.relayVersions))*relayVersionInterval {
+		for hostID, version := range t.relayVersions {
+			report.addVersion(hostID, version)
+		}
+		clear(t.relayVersions)
+		t.relayVersionTime = time.Now()
+	}
+	changes := t.encodeBroadcast(report)
+	var complete []byte
+	if len(t.incompleteRelays) > 0 {
+		t.completeReport(report)
+		complete = t.encodeBroadcast(report)
+	}
+	payloads := map[string][]byte{}
+	for _, name := range t.relayNames {
+		if payloads[name] = changes; t.incompleteRelays[name] {
+			payloads[name] = complete
+		}
+	}
+	return payloads
+}
+
+// FindCongestedNetworks returns the networks that most of the reporting relays with switches call congested. They have similar
+// shares of each span, so one that differs is merely slow, and must not delay the commits.
+func (t *Tracker) FindCongestedNetworks() (isCongested map[uint64]bool) {
+	relayCount, reportCounts := 0, map[uint64]int{}
+	for load := range maps.Values(t.ListLoads(time.Now().Add(-reportTimeout))) {
+		if load.IsRelay && load.StreamCount > 0 {
+			relayCount++
+			for _, networkID := range load.CongestedNetworkIDs {
+				reportCounts[networkID]++
+			}
+		}
+	}
+	isCongested = map[uint64]bool{}
+	for networkID, count := range reportCounts {
+		if 2*count > relayCount {
+			isCongested[networkID] = true
+		}
+	}
+	return isCongested
+}

@@ -1,0 +1,197 @@
+// Package placement decides which switches a replica redirects, and to which other replica. It does no I/O.
+//
+// Each replica plans for its own streams. Relays balance among themselves, and so do voters while no relay runs. Otherwise a voter
+// gives all of its switches to the relays that have room. See journal/placement.md.
+//
+// Invariants:
+//   - A replica's failure and recovery move only the switches that left it, and ask each of them once.
+//   - The rate of redirects follows the rate at which they complete.
+//   - Nothing moves while a replica lags. The more often a lag follows redirects, the longer the next ones wait.
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// Interval is the period at which the caller must call PlanRedirects.
+	Interval = 250 * time.Millisecond
+	// failureDetectionDelay bounds the time between a switch's failover and the stream counts' showing the failure, in either order.
+	failureDetectionDelay = 3 * time.Second
+	// For recoveryPeriod after its failure, a replica gets only the switches that left it.
+	recoveryPeriod = time.Minute
+	// minImbalance keeps a small fabric from moving switches at all.
+	minImbalance     = 8
+	toleranceDivisor = 8
+	// Each interval moves at most one in redirectDivisor of the difference between two replicas, apart from displaced switches.
+	redirectDivisor = 16
+	// One in headroomDivisor of a replica's capacity is left to the redirects of the other replicas.
+	headroomDivisor = 16
+)
+
+// A Replica is what the local replica knows about a member that serves switches.
+type Replica struct {
+	// Address is that for switches.
+	Address                       string
+	IsRelay, IsRunning, IsLagging bool
+	// StreamCapacity is 0 if it is unknown.
+	StreamCount, StreamCapacity int
+}
+
+func (r Replica) hasRoom() bool {
+	return r.IsRunning && (r.StreamCapacity == 0 || r.StreamCount < r.StreamCapacity-r.StreamCapacity/headroomDivisor)
+}
+
+// A View holds the members at one instant.
+type View struct {
+	Local Replica
+	Peers []Replica
+}
+
+// A Stream is a switch's stream to the local replica.
+type Stream interface {
+	comparable
+	// GetOrigin returns when the stream began, and the address of the replica whose stream the switch had lost, if any.
+	GetOrigin() (previousAddress string, helloTime time.Time)
+	IsClosed() bool
+}
+
+// A peerHistory is what a Planner remembers of another replica.
+type peerHistory struct {
+	// isDepleted is set from the replica's failure, or from a large deficit of streams, until its displaced switches have returned.
+	isDepleted bool
+	// balancedTime is when it last was not depleted.
+	balancedTime time.Time
+	failureTime  time.Time
+	wasRunning   bool
+}
+
+// A Planner holds one replica's history of redirects. The zero value is ready for use. It is not safe for concurrent use.
+type Planner[S Stream] struct {
+	peers       map[string]*peerHistory // By address.
+	failureTime time.Time               // When a running peer last stopped.
+	pacer[S]
+}
+
+// PlanRedirects returns the streams to redirect now, by the address of their target. It calls listStreams only if some may move.
+func (p *Planner[S]) PlanRedirects(now time.Time, view View, listStreams func() []S) map[string][]S {
+	p.observePeers(now, view)
+	isLagging := view.Local.IsLagging || slices.ContainsFunc(view.Peers, func(peer Replica) bool { return peer.IsRunning && peer.IsLagging })
+	quota := p.updateQuota(now, isLagging)
+	// Right after a failure, the counts lack the switches that have yet to fail over.
+	if quota == 0 || view.Local.StreamCount == 0 || now.Sub(p.failureTime) < failureDetectionDelay {
+		return nil
+	}
+	listRunning := func(isRelay bool) []Replica {
+		return slices.DeleteFunc(slices.Clone(view.Peers), func(peer Replica) bool { return !peer.IsRunning || peer.IsRelay != isRelay })
+	}
+	p.planned = nil
+	if relays := listRunning(true); len(relays) > 0 && !view.Local.IsRelay {
+		p.planEvacuation(now, relays, quota, listStreams)
+	} else {
+		peers := listRunning(view.Local.IsRelay)
+		p.planBalance(now, view.Local, peers, min(quota, max(1, 2*maxRedirectCount/max(len(peers), 1))), listStreams)
+	}
+	return p.planned
+}
+
+// getTolerance returns the difference from localCount that moves no switch, so that host churn moves no other.
+func getTolerance(localCount int) int { return max(minImbalance, localCount/toleranceDivisor) }
+
+func (p *Planner[S]) observePeers(now time.Time, view View) {
+	previous := p.peers
+	p.peers = map[string]*peerHistory{}
+	for _, peer := range view.Peers {
+		history := cmp.Or(previous[peer.Address], &peerHistory{isDepleted: true})
+		if !peer.IsRunning && history.wasRunning {
+			p.failureTime = now
+		}
+		// A replica that has never had its share, such as a new one, has no displaced switches to wait for.
+		if !peer.IsRunning && (!history.isDepleted || now.Sub(history.failureTime) < recoveryPeriod) {
+			history.failureTime = now
+		}
+		deficit := view.Local.StreamCount - peer.StreamCount
+		history.isDepleted = !peer.IsRunning || deficit > getTolerance(view.Local.StreamCount) || history.isDepleted && deficit > minImbalance
+		if !history.isDepleted {
+			history.balancedTime = now
+		}
+		history.wasRunning, p.peers[peer.Address] = peer.IsRunning, history
+	}
+}
+
+// findDisplacement returns the address of the depleted replica that the switch of stream has left, or "".
+func (p *Planner[S]) findDisplacement(stream S) string {
+	address, helloTime := stream.GetOrigin()
+	if history := p.peers[address]; history != nil && history.isDepleted && helloTime.After(history.balancedTime.Add(-failureDetectionDelay)) {
+		return address
+	}
+	return ""
+}
+
+func compareStreamCounts(a, b Replica) int { return cmp.Compare(a.StreamCount, b.StreamCount) }
+
+// planEvacuation gives each stream to the relay that has the fewest.
+func (p *Planner[S]) planEvacuation(now time.Time, relays []Replica, quota int, listStreams func() []S) {
+	if !slices.ContainsFunc(relays, Replica.hasRoom) {
+		return
+	}
+	for _, stream := range listStreams() {
+		if relays = slices.DeleteFunc(relays, func(relay Replica) bool { return !relay.hasRoom() }); quota == 0 || len(relays) == 0 {
+			return
+		}
+		if p.mayRedirect(stream) {
+			slices.SortFunc(relays, compareStreamCounts)
+			p.addRedirect(now, stream, relays[0].Address)
+			relays[0].StreamCount, quota = relays[0].StreamCount+1, quota-1
+		}
+	}
+}
+
+// planBalance first returns displaced switches to those of peers that are depleted. Without any, it moves other switches.
+func (p *Planner[S]) planBalance(now time.Time, local Replica, peers []Replica, quota int, listStreams func() []S) {
+	totalCount := local.StreamCount
+	for _, peer := range peers {
+		totalCount += peer.StreamCount
+	}
+	meanCount := totalCount / (len(peers) + 1)
+	peers = slices.DeleteFunc(peers, func(peer Replica) bool { return !p.peers[peer.Address].isDepleted || !peer.hasRoom() })
+	if len(peers) == 0 {
+		return
+	}
+	// byDisplacement has the key "" for the streams that are not displaced.
+	byDisplacement, residentCount := map[string][]S{}, 0
+	for _, stream := range listStreams() {
+		address := p.findDisplacement(stream)
+		if address != "" && p.wasRedirected(stream) { // Its switch has declined, and now counts like any other.
+			address = ""
+		}
+		if address == "" {
+			residentCount++
+		}
+		if p.mayRedirect(stream) {
+			byDisplacement[address] = append(byDisplacement[address], stream)
+		}
+	}
+	slices.SortFunc(peers, compareStreamCounts)
+	redirectStreams := func(streams []S, maxCount int, peer Replica) {
+		for _, stream := range streams[:max(0, min(len(streams), maxCount, quota))] {
+			p.addRedirect(now, stream, peer.Address)
+			quota--
+		}
+	}
+	for _, peer := range peers {
+		displaced, deficit := byDisplacement[peer.Address], local.StreamCount-peer.StreamCount
+		redirectStreams(displaced, deficit/2-p.pendingCount, peer)
+		if len(displaced) == 0 && deficit <= getTolerance(local.StreamCount) {
+			p.peers[peer.Address].isDepleted = false
+		}
+	}
+	for _, peer := range peers {
+		history, deficit := p.peers[peer.Address], local.StreamCount-peer.StreamCount-2*p.pendingCount
+		if len(p.planned) == 0 && deficit > getTolerance(local.StreamCount) && now.Sub(history.failureTime) >= recoveryPeriod {
+			redirectStreams(byDisplacement[""], min(1+deficit/redirectDivisor, residentCount-meanCount-p.pendingCount), peer)
+		}
+	}
+}
