@@ -42,6 +42,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&config.WorkloadDirectory, "workload", "", "directory of topology.json, events.jsonl and traffic.json")
 	flags.StringVar(&config.OutputDirectory, "output-directory", "", "directory of the report, the history and the daemons' logs")
 	flags.IntVar(&config.ReplicaCount, "replicas", 3, "number of controller replicas: 1, 3 or 5")
+	flags.IntVar(&config.RelayCount, "relays", 0, "number of relays, which serve the switches instead of the replicas")
 	flags.IntVar(&config.RealHostCount, "real-hosts", 0, "if positive, run only this many hosts as processes, and emulate the others")
 	flags.StringVar(&config.StoreDirectory, "store-directory", "", "existing directory for the switches' table stores, such as a tmpfs (default: the output directory)")
 	flags.StringVar(&config.ClusterDirectory, "cluster-directory", "",

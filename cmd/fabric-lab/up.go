@@ -25,6 +25,7 @@ type clusterDescription struct {
 	Token         string                  `json:"token"`
 	CAFile        string                  `json:"ca_file"`
 	Controllers   []controllerDescription `json:"controllers"`
+	Relays        []controllerDescription `json:"relays,omitempty"`
 	Switches      []switchDescription     `json:"switches"`
 }
 
@@ -58,6 +59,7 @@ func newUpCommand() *cobra.Command {
 	command.Flags().IntVar(&hostCount, "hosts", 0, "number of switches")
 	command.Flags().StringVar(&config.Directory, "directory", "", "directory of the cluster's state and logs; stored state is reused")
 	command.Flags().IntVar(&config.ReplicaCount, "replicas", 3, "number of controller replicas: 1, 3 or 5")
+	command.Flags().IntVar(&config.RelayCount, "relays", 0, "number of relays, which serve the switches instead of the replicas")
 	requireFlags(command, "hosts", "directory")
 	return command
 }
@@ -85,6 +87,9 @@ func writeDescription(path string, c *cluster.Cluster) error {
 	description := clusterDescription{FormatVersion: 1, Token: c.Token, CAFile: c.CAFile, Switches: []switchDescription{}}
 	for _, replica := range c.Replicas {
 		description.Controllers = append(description.Controllers, controllerDescription{replica.URL, replica.GetPID()})
+	}
+	for _, relay := range c.Relays {
+		description.Relays = append(description.Relays, controllerDescription{relay.URL, relay.GetPID()})
 	}
 	for _, s := range c.Switches {
 		description.Switches = append(description.Switches,

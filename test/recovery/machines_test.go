@@ -157,16 +157,16 @@ func TestSecondMachineNeedsADeclarationAndTheFirstStopsForwarding(t *testing.T) 
 
 // startClone starts the spare machine with the credentials directory of "first".
 func (f *machineFixture) startClone() {
-	var relays []string // They give the clone's connections the source address of the original.
+	var proxies []string // They give the clone's connections the source address of the original.
 	for _, replica := range f.Replicas {
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: f.spare.TunnelAddress.Addr().AsSlice()})
 		require.NoError(f.t, err)
 		f.t.Cleanup(func() { listener.Close() })
 		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: f.first.TunnelAddress.Addr().AsSlice()}}
-		go cluster.ServeRelay(listener, dialer, replica.StreamAddress)
-		relays = append(relays, listener.Addr().String())
+		go cluster.ServeProxy(listener, dialer, replica.StreamAddress)
+		proxies = append(proxies, listener.Addr().String())
 	}
-	f.spare.Arguments[slices.Index(f.spare.Arguments, "--controllers")+1] = strings.Join(relays, ",")
+	f.spare.Arguments[slices.Index(f.spare.Arguments, "--controllers")+1] = strings.Join(proxies, ",")
 	f.spare.Arguments[slices.Index(f.spare.Arguments, "--credentials-directory")+1] = f.first.CredentialsDirectory
 	f.spare.Arguments = append(f.spare.Arguments, "--static-controllers")
 	require.NoError(f.t, f.spare.Start())

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -28,8 +29,9 @@ const (
 
 // A Cluster is a set of replicas and switches. In a sharded cluster the lists hold the nodes of all shards.
 type Cluster struct {
-	Replicas []*Replica
-	Switches []*Switch
+	// Replicas holds the voters, which serve the API.
+	Replicas, Relays []*Replica
+	Switches         []*Switch
 	// Emulators holds only those of this shard.
 	Emulators []*Emulator
 	// Token is an administrator token, and Client uses it with all replicas.
@@ -45,10 +47,10 @@ type Cluster struct {
 	observedLauncher                *process.Launcher // For hosts with ObserveSyncs.
 	// closers release resources after the nodes have exited.
 	closers                      []func() error
-	closeOnce, relayEndpointOnce sync.Once
+	closeOnce, proxyEndpointOnce sync.Once
 }
 
-// Start creates or restarts a cluster. On shard 0 it returns once all replicas are voters and all
+// Start creates or restarts a cluster. On shard 0 it returns once all voters and relays are ready and all
 // started switches are synchronized. ctx bounds only the start-up.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := config.complete(); err != nil {
@@ -96,6 +98,11 @@ func (cluster *Cluster) Close() (err error) {
 	return err
 }
 
+// ListMembers returns the voters and then the relays, which is the order of their indexes.
+func (cluster *Cluster) ListMembers() []*Replica {
+	return slices.Concat(cluster.Replicas, cluster.Relays)
+}
+
 // GetURLs returns the API URL of each replica.
 func (cluster *Cluster) GetURLs() []string { return listURLs(cluster.Replicas) }
 
@@ -135,7 +142,7 @@ func (cluster *Cluster) listNodes() []*Node {
 	for _, emulator := range cluster.Emulators {
 		nodes = append(nodes, emulator.Node)
 	}
-	for _, replica := range cluster.Replicas {
+	for _, replica := range cluster.ListMembers() {
 		nodes = append(nodes, replica.Node)
 	}
 	return nodes

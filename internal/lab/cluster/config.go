@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"norvale.example/fabric/internal/controller/consensus/membership"
 	"norvale.example/fabric/internal/lab/cluster/topiclog"
 )
 
@@ -60,6 +61,7 @@ type Config struct {
 	StoreDirectory string
 	// ReplicaCount is 1, 3 or 5. The default is 3.
 	ReplicaCount int
+	RelayCount   int
 	Hosts        []HostConfig
 	// ReplicaArguments and SwitchArguments are appended to the daemons' run commands.
 	ReplicaArguments, SwitchArguments []string
@@ -78,7 +80,7 @@ type Config struct {
 	// Machines holds the address of each shard. It is empty if the cluster runs on one machine.
 	Machines   []netip.Addr
 	ShardIndex int
-	// DedicatedShardCount is 0, or 1 + ReplicaCount if the API client and each replica have a shard without switches.
+	// DedicatedShardCount is 0, or 1 + ReplicaCount + RelayCount if the API client, each voter and each relay have a shard without switches.
 	DedicatedShardCount int
 	// TopicLog connects the shards. It is required if Machines is set.
 	TopicLog *topiclog.Log
@@ -95,6 +97,9 @@ func (config *Config) complete() (err error) {
 	config.ReplicaCount = cmp.Or(config.ReplicaCount, DefaultReplicaCount)
 	if count := config.ReplicaCount; count != 1 && count != 3 && count != 5 {
 		return fmt.Errorf("replica count is %d, expected 1, 3 or 5", count)
+	}
+	if config.RelayCount < 0 || config.RelayCount > membership.MaxRelayCount {
+		return fmt.Errorf("relay count is %d, expected 0 to %d", config.RelayCount, membership.MaxRelayCount)
 	}
 	config.SwitchProcessorCount = cmp.Or(config.SwitchProcessorCount, DefaultSwitchProcessorCount)
 	if config.SwitchProcessorCount < 1 {

@@ -36,8 +36,11 @@ func (cluster *Cluster) openDirectory(context.Context) error {
 	if err := os.RemoveAll(filepath.Join(cluster.config.Directory, DescriptionFileName)); err != nil {
 		return err
 	}
-	if _, err := os.Stat(cluster.getReplicaDirectory(cluster.config.ReplicaCount)); err == nil {
+	if _, err := os.Stat(cluster.getVoterDirectory(cluster.config.ReplicaCount)); err == nil {
 		return fmt.Errorf("replica count is %d, but the cluster in %s has more", cluster.config.ReplicaCount, cluster.config.Directory)
+	}
+	if _, err := os.Stat(cluster.getReplicaDirectory(cluster.config.ReplicaCount + cluster.config.RelayCount)); err == nil {
+		return fmt.Errorf("relay count is %d, but the cluster in %s has more", cluster.config.RelayCount, cluster.config.Directory)
 	}
 	block, err := reserveBlock(filepath.Join(cluster.config.Directory, stateFileName))
 	if err != nil {

@@ -67,7 +67,7 @@ func (cluster *Cluster) startEmulators(ctx context.Context, authority *pki.Autho
 		}
 	}
 	common := emulator.Config{AuthorityPEM: authority.CertificatePEM(), AuthorityKeyPEM: authority.KeyPEM(), UnixOffset: clock.GetUnixOffset()}
-	for _, replica := range cluster.Replicas {
+	for _, replica := range cluster.ListMembers() {
 		common.ReplicaAddresses = append(common.ReplicaAddresses, replica.StreamAddress.String())
 	}
 	return forEach(cluster.Emulators, func(e *Emulator) error {

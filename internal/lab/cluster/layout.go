@@ -39,8 +39,10 @@ type layout struct {
 
 func (l layout) isSharded() bool { return len(l.config.Machines) > 0 }
 
-// hasMachinePerReplica is false if all replicas run on shard 0.
-func (l layout) hasMachinePerReplica() bool { return len(l.config.Machines) >= l.config.ReplicaCount }
+// hasMachinePerReplica is false if all voters and relays run on shard 0. Their indexes are in that order.
+func (l layout) hasMachinePerReplica() bool {
+	return len(l.config.Machines) >= l.config.ReplicaCount+l.config.RelayCount
+}
 
 func (l layout) getReplicaShard(replicaIndex int) int {
 	if l.hasMachinePerReplica() {

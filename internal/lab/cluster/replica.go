@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +28,9 @@ const (
 // A Replica is one fabric-controller process.
 type Replica struct {
 	*Node
-	Index int
-	URL   string
+	Index   int
+	IsRelay bool
+	URL     string
 	// DataDirectory holds credentials, configuration and LogDirectory, the consensus state.
 	DataDirectory, LogDirectory                               string
 	APIAddress, PeerAddress, StreamAddress, MonitoringAddress netip.AddrPort
@@ -42,7 +44,7 @@ func (cluster *Cluster) startReplicas(ctx context.Context) (err error) {
 	if err := cluster.shareSecrets(ctx); err != nil {
 		return err
 	}
-	for range cluster.config.ReplicaCount {
+	for range cluster.config.ReplicaCount + cluster.config.RelayCount {
 		if _, err := cluster.defineReplica(); err != nil {
 			return err
 		}
@@ -51,7 +53,7 @@ func (cluster *Cluster) startReplicas(ctx context.Context) (err error) {
 		return err
 	}
 	cluster.closeClientLater(cluster.Client)
-	for _, replica := range cluster.Replicas {
+	for _, replica := range cluster.ListMembers() {
 		if err := cluster.startReplica(ctx, replica); err != nil {
 			return err
 		}
@@ -59,11 +61,11 @@ func (cluster *Cluster) startReplicas(ctx context.Context) (err error) {
 	if cluster.config.ShardIndex != 0 {
 		return nil
 	}
-	return cluster.WaitForVoters(ctx, cluster.Replicas...)
+	return cluster.WaitForVoters(ctx, cluster.ListMembers()...)
 }
 
 func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
-	index := len(cluster.Replicas)
+	index := len(cluster.Replicas) + len(cluster.Relays)
 	if index == maxReplicaCount {
 		return nil, fmt.Errorf("cannot add a replica: the limit is %d", maxReplicaCount)
 	}
@@ -71,6 +73,7 @@ func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
 	replica = &Replica{
 		Node:              NewNode(directory, filepath.Join(cluster.config.ProgramDirectory, "fabric-controller"), cluster.replicaLauncher),
 		Index:             index,
+		IsRelay:           index >= cluster.config.ReplicaCount,
 		DataDirectory:     filepath.Join(directory, "data"),
 		LogDirectory:      filepath.Join(directory, "data", "raft"),
 		APIAddress:        netip.AddrPortFrom(ip, apiPort),
@@ -92,11 +95,22 @@ func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
 		return nil, err
 	}
 	cluster.closeClientLater(replica.statusClient)
-	cluster.Replicas = append(cluster.Replicas, replica)
+	if replica.IsRelay {
+		cluster.Relays = append(cluster.Relays, replica)
+	} else {
+		cluster.Replicas = append(cluster.Replicas, replica)
+	}
 	return replica, nil
 }
 
 func (cluster *Cluster) getReplicaDirectory(index int) string {
+	if relayIndex := index - cluster.config.ReplicaCount; relayIndex >= 0 {
+		return filepath.Join(cluster.config.Directory, "replicas", fmt.Sprintf("relay-%d", relayIndex))
+	}
+	return cluster.getVoterDirectory(index)
+}
+
+func (cluster *Cluster) getVoterDirectory(index int) string {
 	return filepath.Join(cluster.config.Directory, "replicas", fmt.Sprintf("replica-%d", index))
 }
 
@@ -114,7 +128,11 @@ func (cluster *Cluster) startReplica(ctx context.Context, replica *Replica) erro
 	}
 	arguments := []string{"init", "--authority-directory", cluster.getSecretDirectory()}
 	if replica.Index > 0 {
-		arguments = []string{"join", "--url", strings.Join(listURLs(cluster.Replicas[:replica.Index]), ","), "--ca-file", cluster.CAFile}
+		urls := listURLs(cluster.Replicas[:min(replica.Index, len(cluster.Replicas))])
+		arguments = []string{"join", "--url", strings.Join(urls, ","), "--ca-file", cluster.CAFile}
+	}
+	if replica.IsRelay {
+		arguments = append(arguments, "--relay")
 	}
 	arguments = append(arguments,
 		"--data-directory", replica.DataDirectory, "--name", replica.Name, "--token-file", cluster.GetTokenFile(),
@@ -128,7 +146,7 @@ func (cluster *Cluster) startReplica(ctx context.Context, replica *Replica) erro
 	return replica.Start()
 }
 
-// WaitForVoters waits until each of replicas has a quorum and knows that it is a voter.
+// WaitForVoters waits until each of replicas has a quorum and knows that it is a voter. A relay must be current instead.
 func (cluster *Cluster) WaitForVoters(ctx context.Context, replicas ...*Replica) error {
 	var nodes []*Node
 	for _, replica := range replicas {
@@ -138,6 +156,9 @@ func (cluster *Cluster) WaitForVoters(ctx context.Context, replicas ...*Replica)
 		return waitUntil(ctx, nodes, func() error {
 			ctx, cancel := context.WithTimeout(ctx, voterStatusTimeout)
 			defer cancel()
+			if replica.IsRelay {
+				return replica.checkRelayReady(ctx)
+			}
 			status, err := replica.statusClient.GetStatus(ctx)
 			isVoter := slices.ContainsFunc(status.Replicas, func(member client.ReplicaStatus) bool {
 				return member.Name == replica.Name && member.Voter
@@ -148,6 +169,17 @@ func (cluster *Cluster) WaitForVoters(ctx context.Context, replicas ...*Replica)
 			return err
 		})
 	})
+}
+
+// checkRelayReady returns nil once the relay has applied a version that a voter had before.
+func (replica *Replica) checkRelayReady(ctx context.Context) error {
+	forwarded, forwardedErr := replica.statusClient.GetStatus(ctx)
+	local, err := replica.statusClient.GetLocalStatus(ctx)
+	isCurrent := forwarded.Quorum && local.Leader != "" && local.Version >= forwarded.Version
+	if err = cmp.Or(forwardedErr, err); err == nil && !isCurrent {
+		err = fmt.Errorf("%s has leader=%q and version=%d, expected version %d", replica.Name, local.Leader, local.Version, forwarded.Version)
+	}
+	return err
 }
 
 // WaitForSnapshot returns when a replica has created the temporary file of a new snapshot. It needs a single machine.

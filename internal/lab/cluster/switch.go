@@ -129,11 +129,11 @@ func (cluster *Cluster) defineSwitch(host HostConfig) (err error) {
 	s.TunnelEndpoint = s.addEndpoint(cluster.TunnelChannel, s.TunnelAddress)
 	s.StreamEndpoint = s.addEndpoint(cluster.streamChannel, s.getStreamSource())
 	var controllers []string
-	for _, replica := range cluster.Replicas {
+	for _, replica := range cluster.ListMembers() {
 		controllers = append(controllers, replica.StreamAddress.String())
 	}
 	if cluster.layout.isSharded() && host.Partitionable && !host.Emulated {
-		if controllers, err = cluster.startRelays(s); err != nil {
+		if controllers, err = cluster.startProxies(s); err != nil {
 			return err
 		}
 	}

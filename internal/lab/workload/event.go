@@ -83,6 +83,10 @@ const (
 const (
 	ReplicaLeader   = "leader"
 	ReplicaFollower = "follower"
+	// ReplicaRelay is a relay without a fault, or a follower in a cluster without relays.
+	ReplicaRelay = "relay"
+	// ReplicaZoneRelays is every third relay, of which there may be none.
+	ReplicaZoneRelays = "zone_relays"
 )
 
 // ExpectConflict is the Event.Expect of a rule_put that must be rejected.
@@ -109,7 +113,7 @@ type Event struct {
 	// DescriptorCount lowers a process's limit of open files; 0 ends the fault.
 	DescriptorCount int `json:"descriptor_count,omitempty"`
 
-	// Replica is ReplicaLeader, ReplicaFollower or an earlier event's Alias. In a change, it selects
+	// Replica is a role, such as ReplicaLeader, or an earlier event's Alias. In a change, it selects
 	// the replica that gets the first attempt.
 	Replica string `json:"replica,omitempty"`
 	// Alias names the replica that Replica resolved to, for later events.

@@ -42,7 +42,9 @@ type names struct {
 
 // Validate returns an error that names the file, the element and the field of the first invalid value.
 func (w *Workload) Validate() error {
-	known := names{hosts: map[string]bool{}, racks: map[string]bool{}, replicas: map[string]bool{ReplicaLeader: true, ReplicaFollower: true}}
+	known := names{hosts: map[string]bool{}, racks: map[string]bool{}, replicas: map[string]bool{
+		ReplicaLeader: true, ReplicaFollower: true, ReplicaRelay: true, ReplicaZoneRelays: true,
+	}}
 	if err := known.addTopology(&w.Topology); err != nil {
 		return fmt.Errorf("%s: %w", topologyFile, err)
 	}

@@ -91,6 +91,7 @@ func Check(h *history.History) *report.Report {
 		HostCount:          len(h.Workload.Topology.Hosts),
 		EmulatedHostCount:  len(h.Manifest.EmulatedHosts),
 		ReplicaCount:       h.Manifest.ReplicaCount,
+		RelayCount:         h.Manifest.RelayCount,
 		ShardCount:         h.Manifest.ShardCount,
 		Duration:           h.Workload.Traffic.Duration,
 		TimeBoundFactor:    max(h.Manifest.TimeBoundFactor, 1),

@@ -69,7 +69,9 @@ const unknownReplica = -1
 
 // A replicaHistory is the availability of the controller.
 type replicaHistory struct {
-	outages [][]outage
+	// outages has those of the voterCount voters, and then those of the relays.
+	outages    [][]outage
+	voterCount int
 	// There was certainly no quorum during certainLosses, and may have been none during possibleLosses.
 	certainLosses, possibleLosses []history.Interval
 	// leaks are the intervals in which a replica was starting. Partitions may be ineffective then, because
@@ -80,7 +82,7 @@ type replicaHistory struct {
 }
 
 func (c *checker) indexReplicas() {
-	c.replicas.outages = c.listOutages(true, c.Manifest.ReplicaCount)
+	c.replicas.outages, c.replicas.voterCount = c.listOutages(true, c.Manifest.ReplicaCount+c.Manifest.RelayCount), c.Manifest.ReplicaCount
 	for _, o := range slices.Concat(c.replicas.outages...) {
 		for _, at := range []time.Duration{o.possible.Start, o.certain.End} {
 			c.replicas.transitions = append(c.replicas.transitions, history.Interval{Start: at, End: at + revocationBound})
@@ -105,9 +107,9 @@ func (c *checker) indexReplicas() {
 // listQuorumLosses returns the intervals in which no majority of replicas is available. A replica that
 // restarts with a damaged disk stays unavailable until recoveryTime after the others have a quorum.
 func (r *replicaHistory) listQuorumLosses(recoveryTime time.Duration, classify func(*outage) (interval history.Interval, isUnavailable, isDamaged bool)) []history.Interval {
-	unavailable := make([][]*history.Interval, len(r.outages))
+	unavailable := make([][]*history.Interval, r.voterCount)
 	var recoveries []*history.Interval
-	for replica, outages := range r.outages {
+	for replica, outages := range r.outages[:r.voterCount] {
 		for index := range outages {
 			if interval, isUnavailable, isDamaged := classify(&outages[index]); isUnavailable {
 				unavailable[replica] = append(unavailable[replica], &interval)
@@ -163,7 +165,7 @@ func (r *replicaHistory) isInMinority(replica int, interval history.Interval) bo
 	for node, outages := range r.outages {
 		for index := range outages {
 			if o := &outages[index]; o.Condition == history.ConditionPartitioned && o.certain.Overlaps(interval) {
-				if slices.ContainsFunc(r.leaks, interval.Overlaps) || len(r.outages) == 1 {
+				if slices.ContainsFunc(r.leaks, interval.Overlaps) || r.voterCount == 1 && node == 0 {
 					return false
 				}
 				isIsolated = isIsolated || node == replica && o.certain.Contains(interval)

@@ -67,7 +67,7 @@ func (c *checker) measureResources() {
 // measureMemory merges the shards' memory samples.
 func (c *checker) measureMemory() {
 	c.report.Memory = map[string][]report.MemorySample{}
-	for _, role := range []string{history.RoleReplica, history.RoleSwitch, history.RoleEmulator} {
+	for _, role := range []string{history.RoleReplica, history.RoleRelay, history.RoleSwitch, history.RoleEmulator} {
 		totals := map[time.Duration]history.Memory{}
 		for _, sample := range c.Memory {
 			if total := totals[sample.Elapsed]; sample.Role == role && sample.NodeCount > 0 {

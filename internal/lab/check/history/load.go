@@ -210,7 +210,7 @@ func (h *History) validateIndexes() error {
 	}
 	for _, fault := range h.Faults {
 		if fault.IsReplica {
-			checkIndex("replica", fault.Node, h.Manifest.ReplicaCount)
+			checkIndex("replica", fault.Node, h.Manifest.ReplicaCount+h.Manifest.RelayCount)
 		} else {
 			checkHost(fault.Node)
 		}

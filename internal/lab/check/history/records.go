@@ -25,6 +25,8 @@ type Manifest struct {
 	ShardIndex    int `json:"shard_index"`
 	ShardCount    int `json:"shard_count"`
 	ReplicaCount  int `json:"replica_count"`
+	// The relays' indexes follow those of the ReplicaCount voters.
+	RelayCount int `json:"relay_count,omitzero"`
 	// DedicatedShardCount is the number of shards, from shard 0 on, that run no switches.
 	DedicatedShardCount int `json:"dedicated_shard_count,omitempty"`
 	// EmulatedHosts are the indexes of this shard's hosts that have an agent, but no process, store or data path.
@@ -264,6 +266,7 @@ type SegmentSummary struct {
 // Values of Usage.Role.
 const (
 	RoleReplica  = "replica"
+	RoleRelay    = "relay"
 	RoleSwitch   = "switch"
 	RoleEmulator = "emulator"
 	RoleLab      = "lab"

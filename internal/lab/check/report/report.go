@@ -29,6 +29,7 @@ type Report struct {
 	HostCount         int          `json:"host_count"`
 	EmulatedHostCount int          `json:"emulated_host_count"` // Of HostCount.
 	ReplicaCount      int          `json:"replica_count"`
+	RelayCount        int          `json:"relay_count"`
 	ShardCount        int          `json:"shard_count"`
 	Duration          milliseconds `json:"duration_ms"`
 	TimeBoundFactor   float64      `json:"time_bound_factor"`

@@ -48,7 +48,7 @@ func (s *Switch) Clone() (clone *Switch, err error) {
 	if err := clone.WriteDisk(image, ""); err != nil {
 		return nil, err
 	}
-	return clone, clone.namespace.Call(func() error { return errors.Join(EnableLoopback(), clone.openPorts(), clone.startRelays()) })
+	return clone, clone.namespace.Call(func() error { return errors.Join(EnableLoopback(), clone.openPorts(), clone.startProxies()) })
 }
 
 // Enroll runs `fabric-switch enroll` against replica.
@@ -92,15 +92,15 @@ func (s *Switch) openPorts() (err error) {
 	return nil
 }
 
-// startRelays listens at each replica's address in the calling thread's namespace. The relays dial from the deployment's.
-func (s *Switch) startRelays() error {
+// startProxies listens at each replica's address in the calling thread's namespace. The proxies dial from the deployment's.
+func (s *Switch) startProxies() error {
 	for _, replica := range s.deployment.Replicas {
 		listener, err := net.Listen("tcp4", replica.getAddress(streamPort).String())
 		if err != nil {
 			return err
 		}
 		s.deployment.closers = append(s.deployment.closers, listener.Close)
-		go cluster.ServeRelay(listener, &net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(s.getAddress(0))}, replica.getAddress(streamPort))
+		go cluster.ServeProxy(listener, &net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(s.getAddress(0))}, replica.getAddress(streamPort))
 	}
 	return nil
 }

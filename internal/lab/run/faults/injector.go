@@ -54,15 +54,15 @@ type Injector struct {
 	// leaders holds the leader that the replica events of each time have found.
 	leaders map[workload.Milliseconds]int
 
-	selectionMutex sync.Mutex
-	aliases        map[string]int
-	lastFollower   int
+	selectionMutex          sync.Mutex
+	aliases                 map[string][]int
+	lastFollower, lastRelay int
 }
 
 // NewInjector returns an Injector for a cluster whose joining hosts have not been started.
 func NewInjector(config Config) *Injector {
 	injector := &Injector{
-		config: config, aliases: map[string]int{},
+		config: config, aliases: map[string][]int{},
 		replicaEventRuns: map[int]chan struct{}{}, leaders: map[workload.Milliseconds]int{},
 	}
 	isJoining := FindHosts(config.Workload, workload.EventHostJoin)
@@ -74,7 +74,7 @@ func NewInjector(config Config) *Injector {
 			config.Writer.AddRecord(history.Record{Fault: &history.Fault{Node: s.Index, Condition: history.ConditionDown, Active: true}})
 		}
 	}
-	for _, replica := range config.Cluster.Replicas {
+	for _, replica := range config.Cluster.ListMembers() {
 		injector.replicas = append(injector.replicas, &node{
 			Node: replica.Node, config: &injector.config, isReplica: true, index: replica.Index, target: processTarget{
 				Node: replica.Node, diskDirectory: replica.LogDirectory, controllerEndpoint: replica.PeerEndpoint, otherEndpoint: replica.StreamEndpoint,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,11 +14,17 @@ import (
 	"norvale.example/fabric/internal/lab/workload"
 )
 
-const noReplica = -1
+const (
+	noReplica = -1
+	zoneCount = 3
+)
 
-// A selection is the replica that an event acts on, and the leader at that time. Shard 0 makes it,
+// A selection is the replicas that an event acts on, and the leader at that time. Shard 0 makes it,
 // so that all shards agree.
-type selection struct{ Target, Leader int }
+type selection struct {
+	Targets []int
+	Leader  int
+}
 
 // FindReplica resolves the Event.Replica of a change, after the replica events that precede it in the
 // file have run. It may be called concurrently.
@@ -36,8 +43,11 @@ func (injector *Injector) FindReplica(ctx context.Context, eventIndex int) (inde
 	if isRole(name) {
 		leader = getIndex(injector.config.Cluster.FindLeader(ctx))
 	}
-	index = injector.resolveName(name, leader)
-	return index, index != noReplica
+	// The load uses the voters.
+	if indexes := injector.resolveName(name, leader); len(indexes) > 0 && indexes[0] < len(injector.config.Cluster.Replicas) {
+		return indexes[0], true
+	}
+	return noReplica, false
 }
 
 func (injector *Injector) runReplicaEvent(ctx context.Context, eventIndex int) error {
@@ -50,12 +60,12 @@ func (injector *Injector) runReplicaEvent(ctx context.Context, eventIndex int) e
 	}
 	if event.Alias != "" {
 		injector.selectionMutex.Lock()
-		injector.aliases[event.Alias] = selected.Target
+		injector.aliases[event.Alias] = selected.Targets
 		injector.selectionMutex.Unlock()
 	}
 	var group errgroup.Group
 	for index, replica := range injector.replicas {
-		if index == selected.Target || event.Type == workload.EventRestartAll || event.Type == workload.EventLimitDescriptors {
+		if slices.Contains(selected.Targets, index) || event.Type == workload.EventRestartAll || event.Type == workload.EventLimitDescriptors {
 			replica.mutex.Lock()
 			replica.wasLeader = index == selected.Leader
 			replica.mutex.Unlock()
@@ -71,24 +81,24 @@ func (injector *Injector) selectReplica(ctx context.Context, event *workload.Eve
 		ctx, cancel := context.WithTimeout(ctx, injector.config.LeaderTimeout)
 		defer cancel()
 		// The run fails, but goes on, so that its report shows whether the cluster recovers later.
-		if err := injector.config.Cluster.WaitForVoters(ctx, injector.config.Cluster.Replicas...); err != nil {
+		if err := injector.config.Cluster.WaitForVoters(ctx, injector.config.Cluster.ListMembers()...); err != nil {
 			message := fmt.Sprintf("the replicas had not recovered %s after at_ms=%v: %v", injector.config.LeaderTimeout, event.At, err)
 			injector.config.Writer.AddRecord(history.Record{Failure: &history.Failure{Message: message}})
 		}
-		return selection{Target: noReplica}, nil
+		return selection{}, nil
 	case workload.EventAwaitSnapshot:
 		ctx, cancel := context.WithTimeout(ctx, (injector.config.Workload.Traffic.Duration - event.At).Duration())
 		defer cancel()
-		return selection{Target: noReplica}, injector.config.Cluster.WaitForSnapshot(ctx)
+		return selection{}, injector.config.Cluster.WaitForSnapshot(ctx)
 	case workload.EventLimitDescriptors:
-		return selection{Target: noReplica, Leader: noReplica}, nil
+		return selection{Leader: noReplica}, nil
 	case workload.EventRestartAll:
-		return selection{Target: noReplica, Leader: getIndex(injector.config.Cluster.FindLeader(ctx))}, nil
+		return selection{Leader: getIndex(injector.config.Cluster.FindLeader(ctx))}, nil
 	}
 	name := cmp.Or(event.Replica, workload.ReplicaLeader)
 	leader := injector.findLeader(ctx, event.At, isRole(name))
-	selected := selection{Target: injector.resolveName(name, leader), Leader: leader}
-	if selected.Target == noReplica {
+	selected := selection{Targets: injector.resolveName(name, leader), Leader: leader}
+	if len(selected.Targets) == 0 && isRole(name) {
 		return selected, fmt.Errorf("no replica matches replica=%q", name)
 	}
 	return selected, nil
@@ -113,28 +123,43 @@ func (injector *Injector) findLeader(ctx context.Context, at workload.Millisecon
 	return injector.leaders[at]
 }
 
-// resolveName returns the replica that has a role or an alias, or noReplica.
-func (injector *Injector) resolveName(name string, leader int) int {
-	if name == workload.ReplicaLeader {
-		return leader
-	}
+// resolveName returns the replicas that have a role or an alias.
+func (injector *Injector) resolveName(name string, leader int) (indexes []int) {
 	injector.selectionMutex.Lock()
 	defer injector.selectionMutex.Unlock()
-	if name == workload.ReplicaFollower {
-		for range injector.replicas {
-			injector.lastFollower = (injector.lastFollower + 1) % len(injector.replicas)
-			if index := injector.lastFollower; index != leader && injector.replicas[index].getState() == (state{}) {
-				return index
-			}
+	voterCount := len(injector.config.Cluster.Replicas)
+	voters, relays := injector.replicas[:voterCount], injector.replicas[voterCount:]
+	switch {
+	case name == workload.ReplicaLeader && leader != noReplica:
+		return []int{leader}
+	case name == workload.ReplicaRelay && len(relays) > 0:
+		return selectNextNode(relays, &injector.lastRelay, leader)
+	case name == workload.ReplicaFollower || name == workload.ReplicaRelay:
+		return selectNextNode(voters, &injector.lastFollower, leader)
+	case name == workload.ReplicaZoneRelays:
+		for offset := zoneCount - 1; offset < len(relays); offset += zoneCount {
+			indexes = append(indexes, relays[offset].index)
 		}
-	} else if index, exists := injector.aliases[name]; exists {
-		return index
+		return indexes
+	default:
+		return injector.aliases[name]
 	}
-	return noReplica
 }
 
+// selectNextNode advances lastOffset to the next of nodes that has no fault and is not the leader, and returns its index, if any.
+func selectNextNode(nodes []*node, lastOffset *int, leader int) []int {
+	for range nodes {
+		*lastOffset = (*lastOffset + 1) % len(nodes)
+		if n := nodes[*lastOffset]; n.index != leader && n.getState() == (state{}) {
+			return []int{n.index}
+		}
+	}
+	return nil
+}
+
+// isRole reports whether name selects exactly one replica, by the current leader.
 func isRole(name string) bool {
-	return name == workload.ReplicaLeader || name == workload.ReplicaFollower
+	return name == workload.ReplicaLeader || name == workload.ReplicaFollower || name == workload.ReplicaRelay
 }
 
 func getIndex(replica *cluster.Replica) int {

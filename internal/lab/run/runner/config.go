@@ -18,9 +18,9 @@ const maxTimeBoundFactor = 1000
 type Config struct {
 	WorkloadDirectory, OutputDirectory string
 	// These fields are those of cluster.Config.
-	ProgramDirectory                              string
-	ReplicaCount, ReplicaCPUCount, SwitchCPUCount int
-	SwitchNiceIncrement, SwitchProcessorCount     int
+	ProgramDirectory                                          string
+	ReplicaCount, RelayCount, ReplicaCPUCount, SwitchCPUCount int
+	SwitchNiceIncrement, SwitchProcessorCount                 int
 	// RealHostCount, if positive, is the number of hosts that run as processes. The others are emulated.
 	RealHostCount int
 	// StoreDirectory gets a temporary subdirectory with the switches' table stores. The default is
@@ -43,7 +43,7 @@ type Config struct {
 	// Addresses holds the IP address or host name of each shard. It is empty on a single machine.
 	Addresses  []string
 	ShardIndex int
-	// HasDedicatedMachines gives the API client shard 0 and each replica one of the next shards, all without switches.
+	// HasDedicatedMachines gives the API client shard 0 and each voter and relay one of the next shards, all without switches.
 	HasDedicatedMachines bool
 	// SecretFile authenticates the shards to each other. Without it, knowing the workload suffices.
 	SecretFile string
@@ -88,7 +88,7 @@ func (config *Config) getDedicatedShardCount() int {
 	if !config.HasDedicatedMachines {
 		return 0
 	}
-	return 1 + cmp.Or(config.ReplicaCount, cluster.DefaultReplicaCount)
+	return 1 + cmp.Or(config.ReplicaCount, cluster.DefaultReplicaCount) + config.RelayCount
 }
 
 // NeedsNamespace reports whether Run must be called in a process that deployment.RunIsolated started.

@@ -19,8 +19,8 @@ const (
 // monitorMemory records the daemons' resident memory just before the replay, and at even intervals during it.
 func (r *run) monitorMemory(ctx context.Context) {
 	nodesByRole := map[string][]*cluster.Node{}
-	for _, replica := range r.cluster.Replicas {
-		nodesByRole[history.RoleReplica] = append(nodesByRole[history.RoleReplica], replica.Node)
+	for _, replica := range r.cluster.ListMembers() {
+		nodesByRole[getRole(replica)] = append(nodesByRole[getRole(replica)], replica.Node)
 	}
 	for _, s := range r.cluster.Switches {
 		nodesByRole[history.RoleSwitch] = append(nodesByRole[history.RoleSwitch], s.Node)

@@ -28,7 +28,7 @@ const finalSampleTimeout = 10 * time.Second
 // monitorReplicas samples the metrics of the local replicas.
 func (r *run) monitorReplicas(ctx context.Context) {
 	r.metrics = map[*cluster.Node]*metricsMonitor{}
-	for _, replica := range r.cluster.Replicas {
+	for _, replica := range r.cluster.ListMembers() {
 		if !replica.IsLocal {
 			continue
 		}

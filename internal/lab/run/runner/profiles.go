@@ -24,7 +24,7 @@ type ProfilingConfig struct {
 }
 
 func (r *run) startProfiles(ctx context.Context) error {
-	for _, replica := range r.cluster.Replicas {
+	for _, replica := range r.cluster.ListMembers() {
 		if replica.IsLocal && r.config.Profiling.IncludesReplicas {
 			r.profileProcess(ctx, replica.Name, replica.MonitoringAddress)
 		}

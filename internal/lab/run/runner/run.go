@@ -163,7 +163,8 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.printProgress("starting the replicas and enrolling %d hosts", len(r.workload.Topology.Hosts))
 	config := cluster.Config{
 		Directory: r.config.ClusterDirectory, ProgramDirectory: r.config.ProgramDirectory,
-		ReplicaCount: r.config.ReplicaCount, ReplicaCPUCount: r.config.ReplicaCPUCount, SwitchNiceIncrement: r.config.SwitchNiceIncrement,
+		ReplicaCount: r.config.ReplicaCount, RelayCount: r.config.RelayCount, ReplicaCPUCount: r.config.ReplicaCPUCount,
+		SwitchNiceIncrement:  r.config.SwitchNiceIncrement,
 		SwitchProcessorCount: r.config.SwitchProcessorCount, ObserveSyncs: injection.HasPowerLoss(r.workload.Events),
 		Machines: r.shard.machines, ShardIndex: r.config.ShardIndex, TopicLog: r.shard.topicLog,
 		DedicatedShardCount: r.config.getDedicatedShardCount(), SwitchCPUCount: r.config.SwitchCPUCount,
@@ -192,7 +193,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	r.addCleanup(r.cluster.Close)
-	r.manifest.ReplicaCount = len(r.cluster.Replicas)
+	r.manifest.ReplicaCount, r.manifest.RelayCount = len(r.cluster.Replicas), len(r.cluster.Relays)
 	return nil
 }
 

@@ -121,7 +121,7 @@ func (r *run) newShardTLSConfig() (config *tls.Config, err error) {
 		return nil, err
 	}
 	hash := sha256.New()
-	inputs := []any{bytes.TrimSpace(secret), r.shard.machines, r.config.ReplicaCount, r.config.RealHostCount, r.config.HasDedicatedMachines, r.workload}
+	inputs := []any{bytes.TrimSpace(secret), r.shard.machines, r.config.ReplicaCount, r.config.RelayCount, r.config.RealHostCount, r.config.HasDedicatedMachines, r.workload}
 	if err := json.NewEncoder(hash).Encode(inputs); err != nil {
 		return nil, err
 	}

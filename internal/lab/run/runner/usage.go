@@ -26,8 +26,8 @@ type usageMonitor struct {
 
 func newUsageMonitor(c *cluster.Cluster, writer *history.Writer, shardIndex int) *usageMonitor {
 	usages := map[*cluster.Node]*history.Usage{nil: {Role: history.RoleLab, Node: shardIndex}}
-	for _, replica := range c.Replicas {
-		usages[replica.Node] = &history.Usage{Role: history.RoleReplica, Node: replica.Index}
+	for _, replica := range c.ListMembers() {
+		usages[replica.Node] = &history.Usage{Role: getRole(replica), Node: replica.Index}
 	}
 	for _, s := range cluster.ListRealSwitches(c.Switches) {
 		usages[s.Node] = &history.Usage{Role: history.RoleSwitch, Node: s.Index}
@@ -36,6 +36,13 @@ func newUsageMonitor(c *cluster.Cluster, writer *history.Writer, shardIndex int)
 		usages[emulator.Node] = &history.Usage{Role: history.RoleEmulator, Node: shardIndex*cluster.MaxHostCount + emulator.Index}
 	}
 	return &usageMonitor{writer: writer, usages: usages}
+}
+
+func getRole(replica *cluster.Replica) string {
+	if replica.IsRelay {
+		return history.RoleRelay
+	}
+	return history.RoleReplica
 }
 
 func (monitor *usageMonitor) startPeriod() {

@@ -52,7 +52,7 @@ func List() []Profile {
 		{"region-burst", "the region takes 20,000 changes/s for 10 s", 30, regionChangeRate, generateRegionBurst},
 		{"region-zone-loss", "a zone and the leader are down for 3 minutes, while 100,000 ports move away", 220, regionChangeRate, generateRegionZoneLoss},
 		{"region-cold-start", "all replicas and hosts restart, a tenth of the hosts with empty stores", 40, regionChangeRate, generateRegionColdStart},
-		{"region-replica-faults", "a follower and the leader are paused, killed and cut off in turn", 125, regionChangeRate, generateRegionReplicaFaults},
+		{"region-replica-faults", "a follower, the leader and a relay are paused, killed and cut off in turn", 185, regionChangeRate, generateRegionReplicaFaults},
 		{"region-overload", "60,000 further changes/s for 30 s, from which the region must recover", 60, regionOverloadRate, generateRegionOverload},
 		{"region-few-descriptors", "all hosts restart while the replicas have descriptors for only half of them", 60, regionChangeRate, generateRegionFewDescriptors},
 		{"wide-network", "a network of 10,000 ports on nearly every host takes a tenth of the changes", 60, 270, generateWideNetwork},

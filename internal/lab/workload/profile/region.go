@@ -135,6 +135,7 @@ func generateRegionZoneLoss(g *generator) {
 	r.addChanges()
 	r.addChurn(func(host workload.Host) bool { return host.Zone != zone })
 	g.addReplicaOutage(workload.ReplicaLeader, start, end, buildReplicaReboot(workload.DiskKept))
+	g.addReplicaOutage(workload.ReplicaZoneRelays, start, end, buildReplicaReboot(workload.DiskKept))
 	for _, host := range g.Topology.Hosts {
 		if host.Zone == zone {
 			g.addHostOutage(host.Name, start, end, buildHostReboot(workload.DiskKept))
@@ -195,17 +196,17 @@ func generateRegionColdStart(g *generator) {
 	r.Criteria.MaxHandshakeCount = 3
 }
 
-// generateRegionReplicaFaults has six faults of 5 s, one every 20 s, in its default duration of 125 s.
+// generateRegionReplicaFaults has nine faults of 5 s, one every 20 s, in its default duration of 185 s.
 func generateRegionReplicaFaults(g *generator) {
 	r := newRegion(g)
 	r.addChanges()
 	r.addChurn(isAnyHost)
-	start := 0.04
+	start := 5.0 / 185
 	for _, o := range []outage{replicaPause, buildReplicaReboot(workload.DiskKept), buildReplicaPartition(workload.ScopeAll, workload.DirectionBoth)} {
-		for _, selector := range []string{workload.ReplicaFollower, workload.ReplicaLeader} {
+		for _, selector := range []string{workload.ReplicaFollower, workload.ReplicaLeader, workload.ReplicaRelay} {
 			g.addFault(g.getTime(start), workload.EventAwaitRecovery, workload.Event{})
-			g.addReplicaOutage(selector, g.getTime(start), g.getTime(start+0.04), o)
-			start += 0.16
+			g.addReplicaOutage(selector, g.getTime(start), g.getTime(start+5.0/185), o)
+			start += 20.0 / 185
 		}
 	}
 	r.Criteria.MaxFaultResyncCount = 2

@@ -10,21 +10,21 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/partition"
 )
 
-const relayDialTimeout = 2 * time.Second
+const proxyDialTimeout = 2 * time.Second
 
-// startRelays makes s reach each replica through a listener in this process, and returns the
+// startProxies makes s reach each replica through a listener in this process, and returns the
 // listeners' addresses. The switches of a shard share one IP address, so a replica's listener
 // cannot drop the connection attempts of just one; a listener that serves only s can.
-func (cluster *Cluster) startRelays(s *Switch) (addresses []string, err error) {
+func (cluster *Cluster) startProxies(s *Switch) (addresses []string, err error) {
 	channel := partition.NewTCPChannel()
 	s.StreamEndpoint = s.addEndpoint(channel, s.getStreamSource())
 	if !s.IsLocal {
 		return nil, nil
 	}
 	s.Arguments = append(s.Arguments, "--static-controllers")
-	cluster.relayEndpointOnce.Do(func() { cluster.streamChannel.AddEndpoint(s.getStreamSource(), os.Getpid) })
+	cluster.proxyEndpointOnce.Do(func() { cluster.streamChannel.AddEndpoint(s.getStreamSource(), os.Getpid) })
 	source := net.TCPAddrFromAddrPort(s.getStreamSource())
-	for _, replica := range cluster.Replicas {
+	for _, replica := range cluster.ListMembers() {
 		address := netip.AddrPortFrom(s.SyntheticAddress.Addr(), replica.StreamAddress.Port())
 		listener, err := net.Listen("tcp4", address.String())
 		if err != nil {
@@ -33,13 +33,13 @@ func (cluster *Cluster) startRelays(s *Switch) (addresses []string, err error) {
 		cluster.closers = append(cluster.closers, listener.Close)
 		channel.AddEndpoint(address, os.Getpid)
 		addresses = append(addresses, address.String())
-		go ServeRelay(listener, &net.Dialer{LocalAddr: source, Timeout: relayDialTimeout}, replica.StreamAddress)
+		go ServeProxy(listener, &net.Dialer{LocalAddr: source, Timeout: proxyDialTimeout}, replica.StreamAddress)
 	}
 	return addresses, nil
 }
 
-// ServeRelay connects each connection that listener accepts to target, until listener is closed.
-func ServeRelay(listener net.Listener, dialer *net.Dialer, target netip.AddrPort) {
+// ServeProxy connects each connection that listener accepts to target, until listener is closed.
+func ServeProxy(listener net.Listener, dialer *net.Dialer, target netip.AddrPort) {
 	for {
 		accepted, err := listener.Accept()
 		if err != nil {
