@@ -70,6 +70,7 @@ const (
 	ActionAllow                     = apitypes.ActionAllow
 	ActionDeny                      = apitypes.ActionDeny
 	AddressFamilyIPv4               = apitypes.AddressFamilyIPv4
+	CodeMissingPredecessor          = apitypes.CodeMissingPredecessor
 	CodeStaleSequence               = apitypes.CodeStaleSequence
 	CodeUnknownSession              = apitypes.CodeUnknownSession
 	DirectionEgress                 = apitypes.DirectionEgress

@@ -16,24 +16,24 @@ func (c *Client) CreateSession(ctx context.Context) (string, error) {
 }
 
 // CommitBatch applies batch at most once, and returns a result for each transaction. A positive wait delays the results
-// until all of them are enforced, for at most that duration. A session must have one call in progress at a time.
+// until all of them are enforced, for at most that duration. A session has one call in progress at a time, unless Batch.Predecessor is set.
 func (c *Client) CommitBatch(ctx context.Context, batch Batch, wait time.Duration) ([]BatchResult, error) {
 	r := newBatchRequest(batch)
 	r.SetWait(min(wait, maxWaitPerRequest))
-	results, err := c.sendBatch(ctx, r, len(batch.Transactions))
-	c.continueBatchWait(ctx, results, wait-r.Wait)
-	return results, err
+	response, err := c.sendBatch(ctx, r, len(batch.Transactions))
+	c.continueBatchWait(ctx, response.Results, wait-r.Wait)
+	return response.Results, err
 }
 
 func newBatchRequest(body any) transport.Request {
 	return transport.Request{Method: http.MethodPost, Path: transport.BuildPath("batches"), Body: body, IsBatch: true, IsRepeatable: true}
 }
 
-func (c *Client) sendBatch(ctx context.Context, r transport.Request, transactionCount int) ([]BatchResult, error) {
+func (c *Client) sendBatch(ctx context.Context, r transport.Request, transactionCount int) (BatchResults, error) {
 	response, err := transport.Call[BatchResults](ctx, c.sender, r)
 	if err == nil && len(response.Results) != transactionCount {
-		return nil, fmt.Errorf("the response has %d results, expected %d: another batch has used the sequence number; %w",
+		return BatchResults{}, fmt.Errorf("the response has %d results, expected %d: another batch has used the sequence number; %w",
 			len(response.Results), transactionCount, transport.ErrOutcomeUnknown)
 	}
-	return response.Results, err
+	return response, err
 }

@@ -61,6 +61,8 @@ type Submission struct {
 	releaseTimeout time.Duration
 	memorySize     int64
 	waitDeadline   time.Time // Zero before the commit.
+	// delayedUntilRound is the batchSender.retryRound from which it may be sent.
+	delayedUntilRound uint64
 
 	committed chan struct{} // Closed when the next two fields are final.
 	version   uint64

@@ -40,7 +40,7 @@ func TestCongestedTenantIsSlowedWithoutDelayingOthers(t *testing.T) {
 		startTime := time.Now()
 		_, err := submitForTenants(t, queue, "b").WaitForVersion(t.Context())
 		require.NoError(t, err)
-		require.LessOrEqual(t, time.Since(startTime), 2*time.Millisecond, "the batch and a check of its session")
+		require.LessOrEqual(t, time.Since(startTime), time.Millisecond)
 
 		var previousVersion uint64
 		for _, submission := range submissions {

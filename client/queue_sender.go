@@ -1,47 +1,36 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"norvale.example/fabric/client/internal/transport"
 )
 
 const (
-	// A replica applies a batch without interruption, so these limits bound the delay of other senders.
+	// A replica applies a batch without interruption, so these limits on all batches in flight bound the delay of other senders.
 	maxQueueBatchLength = 256
 	maxQueueBatchSize   = 512 << 10
 	// refusalRetryDelay is the time between attempts of the transactions that a tenant's limit refused.
 	refusalRetryDelay = 100 * time.Millisecond
 	// maxProbeCount transactions of congested tenants are sent in each refusalRetryDelay. A replica admits 100 a second.
 	maxProbeCount = 8
-	// A session that was idle for sessionCheckDelay is checked before its next batch. After maxSessionIdleTime, which is
-	// half of a replica's limit, it is replaced.
-	sessionCheckDelay  = 2 * refusalRetryDelay
-	maxSessionIdleTime = 5 * time.Minute
-	// maxSessionRenewalCount bounds the queues of a client that replace their session at a time. A tenant has 64 sessions.
-	maxSessionRenewalCount = 16
 )
 
-// A batchSender is the state of the goroutine that sends a queue's batches, one at a time.
+// A batchSender is the state of the goroutine that divides a queue's submissions into batches, and handles their results in order.
 type batchSender struct {
-	queue       *Queue
-	sessionID   string
-	sequence    uint64
-	lastUseTime time.Time // Of the session.
+	queue   *Queue
+	session queueSession
+	window  batchWindow
 
 	// A submission and an earlier one that blocks it are in submission order in the concatenation of delayed and ready.
 	delayed, ready []*Submission
 	blockedKeys    map[string]bool  // By delayed.
-	retryTimer     <-chan time.Time // nil if delayed is empty.
+	retryTimer     <-chan time.Time // nil if no submission is delayed.
+	retryRound     uint64           // The number of times that the delayed submissions were resumed.
 	// retryDeadlines has each unfinished submission that was refused since the last commit of one of its tenants.
 	retryDeadlines map[*Submission]time.Time
 	// congestedKeys has the keys whose last result was Congested. probeCount of their submissions were sent since the last retry.
@@ -50,7 +39,9 @@ type batchSender struct {
 }
 
 func newBatchSender(queue *Queue) *batchSender {
-	return &batchSender{queue: queue, retryDeadlines: map[*Submission]time.Time{}, congestedKeys: map[string]bool{}}
+	return &batchSender{
+		queue: queue, session: queueSession{client: queue.client}, retryDeadlines: map[*Submission]time.Time{}, congestedKeys: map[string]bool{},
+	}
 }
 
 func (b *batchSender) failSubmissions(err error, submissions ...*Submission) {
@@ -68,18 +59,77 @@ func (b *batchSender) sendBatches(ctx context.Context) {
 			b.resumeDelayed()
 		default:
 		}
-		if batch := b.takeBatch(); len(batch) > 0 {
-			b.processBatch(ctx, batch)
-			continue
+		mayStart, pacingTimer := b.window.checkCapacity(b.ready, b.session.windowSize)
+		if mayStart {
+			if batch := b.takeBatch(); len(batch) > 0 {
+				b.startBatch(ctx, batch)
+				continue
+			}
 		}
 		select {
+		case <-b.window.getHeadCompletion():
+			b.finishHead(ctx)
 		case <-b.retryTimer:
 			b.resumeDelayed()
+		case <-pacingTimer:
 		case <-b.queue.submitted:
 		case <-ctx.Done():
 		}
 	}
+	for len(b.window.batches) > 0 {
+		b.finishHead(ctx)
+	}
 	b.queue.failSubmissions(ErrQueueClosed, slices.Concat(b.delayed, b.ready, b.queue.takeUnsent())...)
+}
+
+func (b *batchSender) startBatch(ctx context.Context, batch []*Submission) {
+	if len(b.window.batches) == 0 {
+		if err := b.session.prepareBatch(ctx); err != nil {
+			b.failSubmissions(err, batch...)
+			return
+		}
+	}
+	isRetry := slices.ContainsFunc(batch, func(s *Submission) bool { return !b.retryDeadlines[s].IsZero() })
+	b.window.startCall(ctx, b.queue.client, b.session.newBatch(batch), isRetry)
+}
+
+// finishHead waits for the oldest batch in flight, and handles its result. test/models/batches.pml checks these cases.
+func (b *batchSender) finishHead(ctx context.Context) {
+	head := b.window.takeHead()
+	if head.predecessor != 0 && (HasStatus(head.err, http.StatusConflict) || HasStatus(head.err, http.StatusBadRequest)) {
+		if !IsOutcomeUnknown(head.err) {
+			b.requeueSubmissions(slices.Concat(head.submissions, b.window.cancelCalls()))
+			return
+		}
+		// Another attempt may be applied, so the batch keeps its sequence number. Its predecessor is no longer in flight.
+		head.predecessor = 0
+		if head.sendRequest(ctx, b.queue.client); head.err != nil && !IsOutcomeUnknown(head.err) {
+			head.err = transport.MarkOutcomeUnknown(head.err)
+		}
+	}
+	b.session.recordResult(head)
+	var successors []*Submission
+	if head.excludesSuccessors() {
+		successors = b.window.cancelCalls()
+	}
+	if needsNewSession(head.err) {
+		head = b.session.commitInNewSession(ctx, head)
+	}
+	var refused []*Submission
+	if head.err != nil {
+		b.failSubmissions(head.err, head.submissions...)
+	} else {
+		refused = b.recordResults(ctx, head.submissions, head.response.Results)
+	}
+	b.requeueSubmissions(slices.Concat(refused, successors))
+}
+
+// requeueSubmissions takes submissions that were in flight. A delayed submission that blocks one of them was submitted after it.
+func (b *batchSender) requeueSubmissions(submissions []*Submission) {
+	if len(submissions) > 0 {
+		b.ready, b.delayed = slices.Concat(submissions, b.delayed, b.ready), nil
+		clear(b.blockedKeys)
+	}
 }
 
 func (b *batchSender) takeBatch() (batch []*Submission) {
@@ -88,8 +138,9 @@ func (b *batchSender) takeBatch() (batch []*Submission) {
 		next := b.ready[0]
 		isProbe := next.awaitsKeyIn(b.congestedKeys)
 		switch {
-		case next.awaitsKeyIn(b.blockedKeys), isProbe && b.probeCount == maxProbeCount:
-			b.blockKeys(next)
+		case next.delayedUntilRound > b.retryRound, next.awaitsKeyIn(b.blockedKeys), isProbe && b.probeCount == maxProbeCount:
+			b.delayUntilRetry(next)
+			next.addBlockedKeysTo(b.blockedKeys)
 			b.delayed = append(b.delayed, next)
 		case len(batch) > 0 && size+len(next.encoded) > maxQueueBatchSize:
 			return batch
@@ -106,12 +157,12 @@ func (b *batchSender) takeBatch() (batch []*Submission) {
 	return batch
 }
 
-func (b *batchSender) blockKeys(s *Submission) {
+func (b *batchSender) delayUntilRetry(s *Submission) {
 	if b.retryTimer == nil {
 		b.retryTimer = time.After(refusalRetryDelay)
 		b.blockedKeys = map[string]bool{}
 	}
-	s.addBlockedKeysTo(b.blockedKeys)
+	s.delayedUntilRound = b.retryRound + 1
 }
 
 func (s *Submission) addBlockedKeysTo(set map[string]bool) {
@@ -127,16 +178,13 @@ func (s *Submission) awaitsKeyIn(set map[string]bool) bool {
 func (b *batchSender) resumeDelayed() {
 	b.ready = slices.Concat(b.delayed, b.ready)
 	b.delayed, b.blockedKeys, b.retryTimer, b.probeCount = nil, nil, nil, 0
+	b.retryRound++
 }
 
-func (b *batchSender) processBatch(ctx context.Context, batch []*Submission) {
-	results, err := b.commitInValidSession(ctx, batch)
-	if err != nil {
-		b.failSubmissions(err, batch...)
-		return
-	}
+// recordResults finishes the submissions of batch, except those that it returns for a retry.
+func (b *batchSender) recordResults(ctx context.Context, batch []*Submission, results []BatchResult) (refused []*Submission) {
 	b.updateCongestion(batch, results)
-	var accepted, refused []*Submission
+	var accepted []*Submission
 	admittedKeys, deadlinesByKey := map[string]bool{}, map[string]time.Time{}
 	for index, s := range batch {
 		if results[index].Error == nil {
@@ -153,15 +201,14 @@ func (b *batchSender) processBatch(ctx context.Context, batch []*Submission) {
 			s.setCommitResult(results[index].Version, nil)
 			accepted = append(accepted, s)
 		case problem.Status == http.StatusTooManyRequests && b.recordRefusal(s, deadlinesByKey):
-			b.blockKeys(s)
+			b.delayUntilRetry(s)
 			refused = append(refused, s)
 		default:
 			b.failSubmissions(problem, s)
 		}
 	}
-	// A delayed submission that blocks one in the batch was submitted after it.
-	b.delayed = slices.Insert(b.delayed, 0, refused...)
 	b.queue.finishWhenEnforced(ctx, accepted)
+	return refused
 }
 
 // updateCongestion slows the tenants with a Congested result before a replica has to refuse them, and resumes the others at once.
@@ -203,90 +250,4 @@ func (b *batchSender) recordRefusal(s *Submission, deadlinesByKey map[string]tim
 	}
 	b.retryDeadlines[s] = deadline
 	return !config.DisableRetry && time.Now().Before(deadline)
-}
-
-// commitInValidSession repeats batch in a new session for as long as every attempt was refused, so that none was applied
-// before the session ended. Other queues of the owner can evict a new session before its first batch.
-func (b *batchSender) commitInValidSession(ctx context.Context, batch []*Submission) ([]BatchResult, error) {
-	if err := b.checkIdleSession(ctx); err != nil {
-		return nil, err
-	}
-	results, err := b.commitBatch(ctx, batch)
-	if !needsNewSession(err) {
-		return results, err
-	}
-	c := b.queue.client
-	if c.sessionRenewals.Acquire(ctx, 1) != nil {
-		return nil, context.Cause(ctx)
-	}
-	defer c.sessionRenewals.Release(1)
-	// Each attempt evicts another session, so the delays must spread the queues of all clients.
-	waitForRetry := transport.NewSpreadBackoff(c.sender.Config.RetryTimeout, 250*time.Millisecond, 2*time.Second)
-	for {
-		results, err = b.commitBatch(ctx, batch)
-		if !needsNewSession(err) {
-			return results, err
-		}
-		if c.sender.Config.DisableRetry || !waitForRetry(ctx) {
-			return nil, cmp.Or(context.Cause(ctx), err)
-		}
-	}
-}
-
-func needsNewSession(err error) bool { return isUnknownSession(err) && !IsOutcomeUnknown(err) }
-
-// checkIdleSession forgets a session that has ended since the last batch. A batch that learned this after an attempt without
-// a response would have an unknown outcome. The check repeats the last sequence number without operations, so it has no effect.
-func (b *batchSender) checkIdleSession(ctx context.Context) error {
-	idleTime := time.Since(b.lastUseTime)
-	if b.sessionID == "" || idleTime < sessionCheckDelay {
-		return nil
-	}
-	r := newBatchRequest(Batch{Session: b.sessionID, Sequence: b.sequence, Transactions: make([]Transaction, 1)})
-	r.IsBatch, r.IsSessionRequest = false, true
-	err := b.queue.client.sender.Send(ctx, r, transport.DiscardBody)
-	// The response also shows that no delayed attempt of the last batch can be applied any more.
-	if isUnknownSession(err) || err == nil && idleTime > maxSessionIdleTime {
-		b.sessionID, err = "", nil
-	}
-	return err
-}
-
-// commitBatch uses a new sequence number, so no attempt of an earlier batch is applied after this one.
-func (b *batchSender) commitBatch(ctx context.Context, batch []*Submission) (results []BatchResult, err error) {
-	if b.sessionID == "" {
-		b.sessionID, err = b.queue.client.CreateSession(ctx)
-		if err != nil {
-			return nil, err
-		}
-	}
-	b.sequence++
-	r := newBatchRequest(b.encodeBatch(batch))
-	for _, s := range batch {
-		r.Wait += s.releaseTimeout
-	}
-	results, err = b.queue.client.sendBatch(ctx, r, len(batch))
-	b.lastUseTime = time.Now()
-	if isUnknownSession(err) {
-		b.sessionID = ""
-	}
-	return results, err
-}
-
-// encodeBatch returns a Batch without parsing the encoded transactions again.
-func (b *batchSender) encodeBatch(batch []*Submission) transport.EncodedJSON {
-	sessionID, _ := jsontext.AppendQuote(nil, b.sessionID) // It was decoded from JSON, so it is valid UTF-8.
-	body := fmt.Appendf(nil, `{"session":%s,"sequence":%d,"transactions":[`, sessionID, b.sequence)
-	for index, s := range batch {
-		if index > 0 {
-			body = append(body, ',')
-		}
-		body = append(body, s.encoded...)
-	}
-	return append(body, "]}"...)
-}
-
-func isUnknownSession(err error) bool {
-	problem, isProblem := errors.AsType[*Problem](err)
-	return isProblem && problem.Code == CodeUnknownSession
 }

@@ -214,12 +214,16 @@ func TestCommitInAnotherBatchRenewsTheTenantsRetryTimeout(t *testing.T) {
 			}
 		}
 		first, second := newSubmission(), newSubmission()
-		sender.processBatch(t.Context(), []*Submission{first, second})
+		processBatch := func(batch ...*Submission) {
+			sender.startBatch(t.Context(), batch)
+			sender.finishHead(t.Context())
+		}
+		processBatch(first, second)
 		time.Sleep(defaultRetryTimeout)
 		// The transactions of other tenants can put the end of a batch between the two.
-		sender.processBatch(t.Context(), []*Submission{first})
+		processBatch(first)
 		require.EqualValues(t, 7, first.version)
-		sender.processBatch(t.Context(), []*Submission{second})
+		processBatch(second)
 		require.NoError(t, second.commitErr)
 	})
 }

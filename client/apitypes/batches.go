@@ -6,6 +6,8 @@ import "slices"
 const (
 	CodeUnknownSession = "unknown_session"
 	CodeStaleSequence  = "stale_sequence"
+	// CodeMissingPredecessor means that Batch.Predecessor is not the session's latest batch, or has a result with status 429.
+	CodeMissingPredecessor = "missing_predecessor"
 )
 
 // MaxBatchLength is the largest number of transactions in one batch.
@@ -20,12 +22,14 @@ type Session struct {
 type Batch struct {
 	Session      string        `json:"session"`
 	Sequence     uint64        `json:"sequence" doc:"At least 1, and above that of the session's previous batch. A retry repeats it."`
+	Predecessor  uint64        `json:"predecessor,omitzero" doc:"The sequence of the previous batch, if that is in flight. Needs feature level 4."`
 	Transactions []Transaction `json:"transactions"`
 }
 
 // BatchResults holds one result for each transaction of a batch, in the same order.
 type BatchResults struct {
 	Results []BatchResult `json:"results"`
+	Window  int           `json:"window,omitzero" doc:"The number of batches that the session may have in flight. 1 if absent."`
 }
 
 // A BatchResult has either a Version or an Error.

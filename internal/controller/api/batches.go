@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/platform/wallclock"
 )
@@ -34,6 +35,7 @@ func (s *server) createSession(r *request) (client.Session, error) {
 type batchBody struct {
 	Session      string           `json:"session"`
 	Sequence     uint64           `json:"sequence"`
+	Predecessor  uint64           `json:"predecessor"`
 	Transactions []jsontext.Value `json:"transactions"`
 }
 
@@ -43,6 +45,8 @@ func (b *batchBody) validateEnvelope() error {
 		return newFieldProblem("session", "has %d bytes, expected an id from POST /v1/sessions", len(b.Session))
 	case b.Sequence == 0:
 		return newFieldProblem("sequence", "is 0 or absent, expected at least 1")
+	case b.Predecessor >= b.Sequence:
+		return newFieldProblem("predecessor", "is %d, expected less than sequence=%d", b.Predecessor, b.Sequence)
 	case len(b.Transactions) == 0 || len(b.Transactions) > client.MaxBatchLength:
 		return newFieldProblem("transactions", "has %d elements, expected 1 to %d", len(b.Transactions), client.MaxBatchLength)
 	}
@@ -73,6 +77,7 @@ func (s *server) commitBatch(r *request, body *batchBody) (response client.Batch
 	if err != nil {
 		return response, err
 	}
+	response.Window = s.getSessionWindow()
 	response.Results = make([]client.BatchResult, len(outcomes))
 	for index, outcome := range outcomes {
 		response.Results[index].Version = outcome.Version
@@ -95,6 +100,12 @@ func (s *server) proposeBatch(r *request, body *batchBody) (outcomes []intent.Ou
 		transactions[index] = s.decodeBatchTransaction(r, entry, encoded)
 		operationLists[index] = transactions[index].Operations
 	}
+	progress := s.batchOrder.addRequest(r, body.Session)
+	defer s.batchOrder.removeRequest(progress)
+	// The wait precedes admission, because the predecessor may need the same slots.
+	if err := s.waitForPredecessor(r, body, progress); err != nil {
+		return nil, nil, err
+	}
 	refusals, isCongested, release, err := s.admitBatch(r, operationLists)
 	if err != nil {
 		return nil, nil, err
@@ -102,9 +113,9 @@ func (s *server) proposeBatch(r *request, body *batchBody) (outcomes []intent.Ou
 	defer func() { release(err) }()
 	refuseInOrder(transactions, refusals)
 	s.chargeRefusals(r, transactions)
-	entry.Batch = &intent.Batch{SessionID: body.Session, Sequence: body.Sequence, Transactions: transactions}
+	entry.Batch = &intent.Batch{SessionID: body.Session, Sequence: body.Sequence, Predecessor: body.Predecessor, Transactions: transactions}
 	// A client that disconnects cannot withdraw its proposal, so it must not free its slot in the window.
-	ctx := context.WithoutCancel(r.Context())
+	ctx := consensus.WithProposalObserver(context.WithoutCancel(r.Context()), func() { progress.recordProposal(body.Sequence) })
 	outcomes, err = runCommit(ctx, &s.commitTimeout, s.Replica.IsLarge(&entry), func(ctx context.Context) ([]intent.Outcome, error) {
 		return s.Replica.CommitBatch(ctx, entry)
 	})

@@ -22,7 +22,7 @@ const (
 	codeMethodNotAllowed problemCode = "method_not_allowed"
 	codeTooLarge         problemCode = "too_large"
 	codeRateLimited                  = intent.CodeRateLimited
-	codeOverloaded       problemCode = "overloaded"
+	codeOverloaded                   = intent.CodeOverloaded
 	codeInternal         problemCode = "internal"
 	codeNoQuorum         problemCode = "no_quorum"
 	codeHostUnreachable  problemCode = "host_unreachable"
@@ -40,6 +40,7 @@ var statusByCode = map[problemCode]int{
 	intent.CodeStateConflict:        http.StatusConflict,
 	intent.CodeUnknownSession:       http.StatusConflict,
 	intent.CodeStaleSequence:        http.StatusConflict,
+	intent.CodeMissingPredecessor:   http.StatusConflict,
 	intent.CodeGone:                 http.StatusGone,
 	intent.CodePreconditionFailed:   http.StatusPreconditionFailed,
 	codeTooLarge:                    http.StatusRequestEntityTooLarge,

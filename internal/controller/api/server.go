@@ -77,6 +77,7 @@ type server struct {
 	watchOwnerIDs sync.Map
 	watchQueues   watchQueues
 	commitTimeout commitTimeout
+	batchOrder    batchOrder
 	// waitUntilApplied returns nil once the replica has applied every committed entry.
 	waitUntilApplied func(context.Context) error
 }

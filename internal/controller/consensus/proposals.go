@@ -42,6 +42,14 @@ type proposalQueue struct {
 	lastSequence atomic.Uint64
 }
 
+type proposalObserverKey struct{}
+
+// WithProposalObserver returns a context with which Propose calls observeProposal once it has queued its command. A command that
+// is proposed on the same replica after that call follows it in the log, unless a message is lost or the leader changes.
+func WithProposalObserver(ctx context.Context, observeProposal func()) context.Context {
+	return context.WithValue(ctx, proposalObserverKey{}, observeProposal)
+}
+
 // Propose commits command and returns the result of applying it on this replica. An error wraps
 // ErrRefused or ErrUnknownOutcome.
 func (n *Node) Propose(ctx context.Context, command []byte) (result any, err error) {
@@ -63,6 +71,9 @@ func (e *engine) proposeEntry(ctx context.Context, entryType raftpb.EntryType, b
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	e.enqueueRequest(func() { e.intake.proposals = append(e.intake.proposals, p) })
+	if observeProposal, _ := ctx.Value(proposalObserverKey{}).(func()); observeProposal != nil {
+		observeProposal()
+	}
 	select {
 	case <-p.done:
 	case <-ctx.Done():

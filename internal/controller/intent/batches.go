@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
@@ -16,15 +17,21 @@ import (
 
 // Values of ErrorCode that reject a whole batch.
 const (
-	CodeUnknownSession ErrorCode = apitypes.CodeUnknownSession
-	CodeStaleSequence  ErrorCode = apitypes.CodeStaleSequence
+	CodeUnknownSession     ErrorCode = apitypes.CodeUnknownSession
+	CodeStaleSequence      ErrorCode = apitypes.CodeStaleSequence
+	CodeMissingPredecessor ErrorCode = apitypes.CodeMissingPredecessor
 )
+
+// CodeOverloaded is that of a logged refusal whose transaction may be sent again, as with CodeRateLimited.
+const CodeOverloaded ErrorCode = "overloaded"
 
 // A Batch is a list of independent transactions in one log entry. It is applied only if its sequence number is the highest
 // that its session has seen, so a delayed attempt can neither repeat a transaction nor follow a later one.
 type Batch struct {
-	SessionID    string             `json:"session"`
-	Sequence     uint64             `json:"sequence"`
+	SessionID string `json:"session"`
+	Sequence  uint64 `json:"sequence"`
+	// Predecessor, if not 0, must be the session's latest sequence number. It needs Level4.
+	Predecessor  uint64             `json:"predecessor,omitzero"`
 	Transactions []BatchTransaction `json:"transactions"`
 	// MaxCost, if not 0, refuses the remaining transactions once the counted cost exceeds it. Encode sets it from Level4.
 	MaxCost int `json:"max_cost,omitzero"`
@@ -130,20 +137,58 @@ func (s *State) applyBatch(actor Actor, entry *Command, apply func(*Command) (Re
 	if previous == nil || previous.OwnerID != actor.GetSessionOwnerID() {
 		return nil, syntax.NewError(CodeUnknownSession, "session", "session %.256q does not exist or has ended", batch.SessionID)
 	}
-	if minimum := max(previous.Sequence, 1); batch.Sequence < minimum {
-		return nil, syntax.NewError(CodeStaleSequence, "sequence", "sequence=%d, expected at least %d", batch.Sequence, minimum)
-	}
 	next := *previous
 	next.LastUseMilliseconds = max(previous.LastUseMilliseconds, entry.Time.UnixMilli())
-	if batch.Sequence > previous.Sequence {
-		next.Sequence = batch.Sequence
-		next.SetOutcomes(s.applyBatchTransactions(actor, entry, apply))
-		if s.HasLevel(Level4) {
-			next.FixSize(func(index int) bool { return batch.Transactions[index].Refusal != nil })
+	if previous.FindBatch(batch.Sequence) == nil {
+		if rejection := batch.checkOrder(previous); rejection != nil {
+			return nil, rejection
 		}
+		stored := idempotency.StoredBatch{Sequence: batch.Sequence, Outcomes: s.applyBatchTransactions(actor, entry, apply)}
+		if s.HasLevel(Level4) {
+			stored.FixSize(func(index int) bool { return batch.Transactions[index].Refusal != nil })
+		}
+		next.AddBatch(stored, batch.Predecessor != 0)
 	}
 	s.sessions.PutSession(&next)
-	return next.Outcomes, nil
+	return next.FindBatch(batch.Sequence).Outcomes, nil
+}
+
+// checkOrder returns nil if b may be the next batch of session. The sender of a refused transaction sends it again, and could not
+// know of the refusal when it sent the successor. So no transaction of the successor may be applied before that retry.
+func (b *Batch) checkOrder(session *idempotency.Session) *Error {
+	switch {
+	case b.Sequence <= session.Sequence:
+		return syntax.NewError(CodeStaleSequence, "sequence", "sequence=%d, expected at least %d", b.Sequence, max(session.Sequence, 1))
+	case b.Predecessor == 0:
+		return nil
+	case b.Predecessor != session.Sequence:
+		return syntax.NewError(CodeMissingPredecessor, "predecessor",
+			"predecessor=%d, but the session's latest batch has sequence=%d", b.Predecessor, session.Sequence)
+	case slices.ContainsFunc(session.Outcomes, func(outcome Outcome) bool { return outcome.Rejection != nil && IsRetryableCode(outcome.Rejection.Code) }):
+		return syntax.NewError(CodeMissingPredecessor, "predecessor",
+			"the batch with sequence=%d has a result with status 429: send that transaction again, and then those of this batch", b.Predecessor)
+	default:
+		return nil
+	}
+}
+
+// IsRetryableCode reports whether the API gives code the status 429.
+func IsRetryableCode(code ErrorCode) bool { return code == CodeRateLimited || code == CodeOverloaded }
+
+// GetSessionSequence returns the sequence number of the latest batch of a session, and whether actor has that session.
+func (s *State) GetSessionSequence(actor Actor, sessionID string) (sequence uint64, exists bool) {
+	if session := s.sessions.FindSession(sessionID); session != nil && session.OwnerID == actor.GetSessionOwnerID() {
+		return session.Sequence, true
+	}
+	return 0, false
+}
+
+// GetSessionWindow returns the number of batches that a session may have in flight, or 0 if no batch may have a predecessor.
+func (s *State) GetSessionWindow() int {
+	if !s.HasLevel(Level4) {
+		return 0
+	}
+	return idempotency.SessionWindow
 }
 
 func (s *State) applyBatchTransactions(actor Actor, entry *Command, apply func(*Command) (Result, error)) []Outcome {

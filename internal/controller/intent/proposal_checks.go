@@ -20,9 +20,18 @@ func (c *Command) NeedsHigherLevel(featureLevel int) bool {
 			return checkOperationLevel(operation, featureLevel)
 		}) != nil
 	}
-	return needsHigherLevel(c.Operations) || c.Batch != nil && slices.ContainsFunc(c.Batch.Transactions, func(t BatchTransaction) bool {
-		return needsHigherLevel(t.Operations)
-	})
+	if c.Batch == nil {
+		return needsHigherLevel(c.Operations)
+	}
+	return c.Batch.checkLevel(featureLevel) != nil ||
+		slices.ContainsFunc(c.Batch.Transactions, func(t BatchTransaction) bool { return needsHigherLevel(t.Operations) })
+}
+
+func (b *Batch) checkLevel(featureLevel int) *Error {
+	if b.Predecessor != 0 && featureLevel < Level4 {
+		return newLevelError("predecessor", "the field predecessor", Level4, featureLevel)
+	}
+	return nil
 }
 
 func findRefusal(operations []apitypes.Operation, check func(*apitypes.Operation) *Error) *Error {
@@ -79,6 +88,9 @@ func newLevelError(field, feature string, requiredLevel, featureLevel int) *Erro
 // buildProposal returns the command to log in place of c, or the refusal of a transaction whose result is not stored.
 func (c *Command) buildProposal(featureLevel int) (*Command, error) {
 	if c.Batch != nil {
+		if refusal := c.Batch.checkLevel(featureLevel); refusal != nil {
+			return nil, refusal
+		}
 		proposal := *c
 		proposal.Batch = c.Batch.buildProposal(c.Actor, featureLevel)
 		return &proposal, nil

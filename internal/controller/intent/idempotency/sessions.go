@@ -23,9 +23,11 @@ const (
 	MaxTotalSessionSize          = 64 << 20
 	// From feature level 3, the limits on the count spare a session for this long after its last use, because its batch may be retried.
 	MinSessionRetention = MinKeyRetention
+	// From feature level 4, a session stores the results of this many batches, of which each is the predecessor of the next.
+	SessionWindow = 8
 
-	// Estimates of the memory of a session, an outcome, and a rejection without its strings.
-	sessionBaseSize   = 384
+	// Estimates of the memory of a session for each of its batches, an outcome, and a rejection without its strings.
+	batchBaseSize     = 384
 	outcomeSize       = 16
 	rejectionBaseSize = 96
 	// From feature level 4, the size of a rejection that Apply decides. It holds a truncated message and a name.
@@ -38,29 +40,54 @@ type Outcome struct {
 	Rejection *syntax.Error
 }
 
+// A StoredBatch is the result of an applied batch.
+type StoredBatch struct {
+	Sequence uint64
+	Outcomes []Outcome
+	// size counts toward MaxTotalSessionSize. If it is 0, as below feature level 4, getTextSize does.
+	size int
+}
+
 // A Session is immutable.
 type Session struct {
 	ID                  string
 	OwnerID             uint64 // Of a tenant or of an administrator token.
 	LastUseMilliseconds int64
-	Sequence            uint64    // Of the latest batch, or 0.
-	Outcomes            []Outcome // Of the latest batch.
-	// size counts toward MaxTotalSessionSize. If it is 0, as below feature level 4, getTextSize does.
-	size int
+	// StoredBatch is the latest batch. Its Sequence is 0 before the first.
+	StoredBatch
+	// earlierBatches are the predecessors of the latest batch, oldest first.
+	earlierBatches []StoredBatch
 }
 
-// SetOutcomes replaces the outcomes. The size of s then follows from their text.
-func (s *Session) SetOutcomes(outcomes []Outcome) { s.Outcomes, s.size = outcomes, 0 }
+// FindBatch returns nil if s has no results for sequence.
+func (s *Session) FindBatch(sequence uint64) *StoredBatch {
+	if sequence == s.Sequence && sequence != 0 {
+		return &s.StoredBatch
+	}
+	if index := slices.IndexFunc(s.earlierBatches, func(b StoredBatch) bool { return b.Sequence == sequence }); index >= 0 {
+		return &s.earlierBatches[index]
+	}
+	return nil
+}
 
-// FixSize makes the size of s independent of the text of each rejection that is not logged, and truncates those.
-func (s *Session) FixSize(isLogged func(index int) bool) {
-	s.size = sessionBaseSize + outcomeSize*len(s.Outcomes)
-	for index, outcome := range s.Outcomes {
+// AddBatch makes batch the latest. Only if it has a predecessor may the sender still need the results of earlier batches.
+func (s *Session) AddBatch(batch StoredBatch, hasPredecessor bool) {
+	var retained []StoredBatch
+	if hasPredecessor {
+		retained = slices.Concat(s.earlierBatches, []StoredBatch{s.StoredBatch})
+	}
+	s.StoredBatch, s.earlierBatches = batch, retained[max(0, len(retained)-(SessionWindow-1)):]
+}
+
+// FixSize makes the size of b independent of the text of each rejection that is not logged, and truncates those.
+func (b *StoredBatch) FixSize(isLogged func(index int) bool) {
+	b.size = batchBaseSize + outcomeSize*len(b.Outcomes)
+	for index, outcome := range b.Outcomes {
 		if outcome.Rejection == nil || isLogged(index) {
-			s.size += getRejectionSize(outcome.Rejection)
+			b.size += getRejectionSize(outcome.Rejection)
 		} else {
 			TruncateMessage(outcome.Rejection)
-			s.size += fixedRejectionSize
+			b.size += fixedRejectionSize
 		}
 	}
 }
@@ -73,15 +100,23 @@ func getRejectionSize(e *syntax.Error) int {
 }
 
 func (s *Session) getSize() int {
-	if s.size != 0 {
-		return s.size
+	size := s.getBatchSize()
+	for index := range s.earlierBatches {
+		size += s.earlierBatches[index].getBatchSize()
 	}
-	return s.getTextSize()
+	return size
 }
 
-func (s *Session) getTextSize() int {
-	size := sessionBaseSize + outcomeSize*len(s.Outcomes)
-	for _, outcome := range s.Outcomes {
+func (b *StoredBatch) getBatchSize() int {
+	if b.size != 0 {
+		return b.size
+	}
+	return b.getTextSize()
+}
+
+func (b *StoredBatch) getTextSize() int {
+	size := batchBaseSize + outcomeSize*len(b.Outcomes)
+	for _, outcome := range b.Outcomes {
 		size += getRejectionSize(outcome.Rejection)
 	}
 	return size
@@ -215,10 +250,17 @@ func (s *SessionStore) TakeChanges() (removed, added []*Session) { return s.chan
 func (s *Session) Encode() *storedpb.Session {
 	return &storedpb.Session{
 		Id: s.ID, OwnerId: s.OwnerID, LastUseUnixMilliseconds: s.LastUseMilliseconds, Sequence: s.Sequence, Size: uint32(s.size),
-		Outcomes: collection.MapSlice(s.Outcomes, func(outcome Outcome) *storedpb.Outcome {
-			return &storedpb.Outcome{Version: outcome.Version, Rejection: EncodeOptionalRejection(outcome.Rejection)}
+		Outcomes: encodeOutcomes(s.Outcomes),
+		EarlierBatches: collection.MapSlice(s.earlierBatches, func(b StoredBatch) *storedpb.StoredBatch {
+			return &storedpb.StoredBatch{Sequence: b.Sequence, Outcomes: encodeOutcomes(b.Outcomes), Size: uint32(b.size)}
 		}),
 	}
+}
+
+func encodeOutcomes(outcomes []Outcome) []*storedpb.Outcome {
+	return collection.MapSlice(outcomes, func(outcome Outcome) *storedpb.Outcome {
+		return &storedpb.Outcome{Version: outcome.Version, Rejection: EncodeOptionalRejection(outcome.Rejection)}
+	})
 }
 
 // LoadSession adds an element of CaptureSessions.
@@ -226,15 +268,18 @@ func (s *SessionStore) LoadSession(m *storedpb.Session) error {
 	if s.byID[m.Id] != nil {
 		return fmt.Errorf("session %q is a duplicate", m.Id)
 	}
-	loaded := &Session{
-		ID: m.Id, OwnerID: m.OwnerId, LastUseMilliseconds: m.LastUseUnixMilliseconds, Sequence: m.Sequence, size: int(m.Size),
-	}
-	for _, outcome := range m.Outcomes {
-		rejection, err := DecodeOptionalRejection(outcome.Rejection)
-		if err != nil {
-			return fmt.Errorf("session %q: %w", m.Id, err)
+	loaded := &Session{ID: m.Id, OwnerID: m.OwnerId, LastUseMilliseconds: m.LastUseUnixMilliseconds}
+	latest := &storedpb.StoredBatch{Sequence: m.Sequence, Outcomes: m.Outcomes, Size: m.Size}
+	for index, stored := range append(slices.Clip(m.EarlierBatches), latest) {
+		batch := StoredBatch{Sequence: stored.Sequence, size: int(stored.Size)}
+		for _, outcome := range stored.Outcomes {
+			rejection, err := DecodeOptionalRejection(outcome.Rejection)
+			if err != nil {
+				return fmt.Errorf("session %q: %w", m.Id, err)
+			}
+			batch.Outcomes = append(batch.Outcomes, Outcome{Version: outcome.Version, Rejection: rejection})
 		}
-		loaded.Outcomes = append(loaded.Outcomes, Outcome{Version: outcome.Version, Rejection: rejection})
+		loaded.AddBatch(batch, index > 0)
 	}
 	s.PutSession(loaded)
 	return nil

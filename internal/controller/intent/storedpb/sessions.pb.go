@@ -30,9 +30,11 @@ type Session struct {
 	Sequence                uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Outcomes                []*Outcome             `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// From feature level 4. If 0, the size follows from the outcomes.
-	Size          uint32 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Size uint32 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	// From feature level 4. The oldest is first.
+	EarlierBatches []*StoredBatch `protobuf:"bytes,7,rep,name=earlier_batches,json=earlierBatches,proto3" json:"earlier_batches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -107,6 +109,74 @@ func (x *Session) GetSize() uint32 {
 	return 0
 }
 
+func (x *Session) GetEarlierBatches() []*StoredBatch {
+	if x != nil {
+		return x.EarlierBatches
+	}
+	return nil
+}
+
+// A StoredBatch is a predecessor of a session's latest batch.
+type StoredBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Outcomes      []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredBatch) Reset() {
+	*x = StoredBatch{}
+	mi := &file_internal_controller_intent_storedpb_sessions_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredBatch) ProtoMessage() {}
+
+func (x *StoredBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_sessions_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredBatch.ProtoReflect.Descriptor instead.
+func (*StoredBatch) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_sessions_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoredBatch) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *StoredBatch) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *StoredBatch) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // An Outcome is the result of one transaction of a batch. Exactly one field is set.
 type Outcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -119,7 +189,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_controller_intent_storedpb_sessions_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_storedpb_sessions_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +201,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_sessions_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_storedpb_sessions_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +214,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_sessions_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_intent_storedpb_sessions_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Outcome) GetVersion() uint64 {
@@ -165,14 +235,19 @@ var File_internal_controller_intent_storedpb_sessions_proto protoreflect.FileDes
 
 const file_internal_controller_intent_storedpb_sessions_proto_rawDesc = "" +
 	"\n" +
-	"2internal/controller/intent/storedpb/sessions.proto\x12\rfabric.stored\"\xd5\x01\n" +
+	"2internal/controller/intent/storedpb/sessions.proto\x12\rfabric.stored\"\x9a\x02\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12;\n" +
 	"\x1alast_use_unix_milliseconds\x18\x03 \x01(\x03R\x17lastUseUnixMilliseconds\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x122\n" +
 	"\boutcomes\x18\x05 \x03(\v2\x16.fabric.stored.OutcomeR\boutcomes\x12\x12\n" +
-	"\x04size\x18\x06 \x01(\rR\x04size\"A\n" +
+	"\x04size\x18\x06 \x01(\rR\x04size\x12C\n" +
+	"\x0fearlier_batches\x18\a \x03(\v2\x1a.fabric.stored.StoredBatchR\x0eearlierBatches\"q\n" +
+	"\vStoredBatch\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x122\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x16.fabric.stored.OutcomeR\boutcomes\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"A\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\fR\trejectionB<Z:norvale.example/fabric/internal/controller/intent/storedpbb\x06proto3"
@@ -189,18 +264,21 @@ func file_internal_controller_intent_storedpb_sessions_proto_rawDescGZIP() []byt
 	return file_internal_controller_intent_storedpb_sessions_proto_rawDescData
 }
 
-var file_internal_controller_intent_storedpb_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_controller_intent_storedpb_sessions_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_controller_intent_storedpb_sessions_proto_goTypes = []any{
-	(*Session)(nil), // 0: fabric.stored.Session
-	(*Outcome)(nil), // 1: fabric.stored.Outcome
+	(*Session)(nil),     // 0: fabric.stored.Session
+	(*StoredBatch)(nil), // 1: fabric.stored.StoredBatch
+	(*Outcome)(nil),     // 2: fabric.stored.Outcome
 }
 var file_internal_controller_intent_storedpb_sessions_proto_depIdxs = []int32{
-	1, // 0: fabric.stored.Session.outcomes:type_name -> fabric.stored.Outcome
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: fabric.stored.Session.outcomes:type_name -> fabric.stored.Outcome
+	1, // 1: fabric.stored.Session.earlier_batches:type_name -> fabric.stored.StoredBatch
+	2, // 2: fabric.stored.StoredBatch.outcomes:type_name -> fabric.stored.Outcome
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_sessions_proto_init() }
@@ -214,7 +292,7 @@ func file_internal_controller_intent_storedpb_sessions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_storedpb_sessions_proto_rawDesc), len(file_internal_controller_intent_storedpb_sessions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

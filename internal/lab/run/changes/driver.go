@@ -33,7 +33,7 @@ type Config struct {
 	TimeBoundFactor float64
 	// SendsOneAtATime gives each change a request of its own, instead of submitting it to a client.Queue.
 	SendsOneAtATime bool
-	// UsesTenantTokens sends each change that a tenant may make with its tenant's token, in a request of its own.
+	// UsesTenantTokens sends each change that a tenant may make with its tenant's token.
 	UsesTenantTokens bool
 }
 
@@ -68,12 +68,16 @@ func NewDriver(config Config) (*Driver, error) {
 	if err := driver.prepareSteps(); err != nil {
 		return nil, err
 	}
-	if config.UsesTenantTokens {
-		driver.assignTokens()
-	}
 	driver.queues, err = newQueuePool(driver)
 	if err != nil {
 		return nil, err
+	}
+	if config.UsesTenantTokens {
+		driver.assignTokens()
+		if err := driver.openTenantQueues(); err != nil {
+			driver.queues.closeQueues()
+			return nil, err
+		}
 	}
 	return driver, nil
 }

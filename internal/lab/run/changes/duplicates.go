@@ -11,21 +11,21 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/clock"
 )
 
-// repeatRequest sends replica a duplicate of the request that committed tx. If that was a batch, a copy of the session's
-// previous batch follows, as if the network had delayed it.
+// repeatRequest sends replica a duplicate of the request that committed tx. If that was a batch, a copy of the latest batch
+// whose results the session has dropped follows, as if the network had delayed it.
 func (driver *Driver) repeatRequest(ctx context.Context, tx *transaction, replica int) {
 	if tx.batch == nil {
 		driver.attemptTransaction(ctx, tx, replica)
 		return
 	}
-	// The duplicate is refused if the session has had a later batch, which states nothing about tx.
+	// The duplicate is refused if the session has dropped its results, which states nothing about tx.
 	if results, interval, err := driver.resendBatch(ctx, tx.batch.body, replica); err == nil {
 		attempt := describeBatchResult(results[slices.Index(tx.batch.transactions, tx)])
 		attempt.Interval, attempt.Replica = interval, replica
 		driver.recordAttempt(tx, attempt)
 	}
-	if tx.batch.previousBody != nil {
-		_, interval, err := driver.resendBatch(ctx, tx.batch.previousBody, replica)
+	if tx.batch.staleBody != nil {
+		_, interval, err := driver.resendBatch(ctx, tx.batch.staleBody, replica)
 		driver.config.Writer.AddRecord(history.Record{StaleBatch: &history.StaleBatch{
 			Interval: interval, Replica: replica, Session: tx.batch.Session, LaterSequence: tx.batch.Sequence,
 			Outcome: describeResult(err).Outcome,

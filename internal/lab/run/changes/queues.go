@@ -29,34 +29,44 @@ type changeQueue struct {
 
 // A queuePool spreads changes over several sessions on each replica.
 type queuePool struct {
-	queues         []*changeQueue
+	queues []*changeQueue
+	// tenantQueues have the tokens of busy tenants.
+	tenantQueues   []*changeQueue
 	selectionCount atomic.Int64
 }
 
 // newFailoverClient returns a client that retries and hedges. It uses the replica with index firstReplica until that fails.
-func newFailoverClient(c *cluster.Cluster, firstReplica int, transport http.RoundTripper) (*client.Client, error) {
+func newFailoverClient(c *cluster.Cluster, token string, firstReplica int, transport http.RoundTripper) (*client.Client, error) {
 	urls := c.GetURLs()
 	return client.New(client.Config{
-		URLs: slices.Concat(urls[firstReplica:], urls[:firstReplica]), Token: c.Token, Transport: transport, RetryTimeout: retryTimeout,
+		URLs: slices.Concat(urls[firstReplica:], urls[:firstReplica]), Token: token, Transport: transport, RetryTimeout: retryTimeout,
 	})
+}
+
+func newChangeQueue(driver *Driver, token string, firstReplica int) (*changeQueue, error) {
+	recorder := newBatchRecorder(driver)
+	queueClient, err := newFailoverClient(driver.config.Cluster, token, firstReplica, recorder)
+	if err != nil {
+		return nil, err
+	}
+	return &changeQueue{Queue: queueClient.NewQueue(client.QueueOptions{}), recorder: recorder}, nil
 }
 
 func newQueuePool(driver *Driver) (*queuePool, error) {
 	pool, replicaCount := &queuePool{}, len(driver.config.Cluster.Replicas)
 	for index := range queuesPerReplica * replicaCount {
-		recorder := newBatchRecorder(driver)
-		queueClient, err := newFailoverClient(driver.config.Cluster, index%replicaCount, recorder)
+		queue, err := newChangeQueue(driver, driver.config.Cluster.Token, index%replicaCount)
 		if err != nil {
 			pool.closeQueues()
 			return nil, err
 		}
-		pool.queues = append(pool.queues, &changeQueue{Queue: queueClient.NewQueue(client.QueueOptions{}), recorder: recorder})
+		pool.queues = append(pool.queues, queue)
 	}
 	return pool, nil
 }
 
 func (pool *queuePool) closeQueues() {
-	for _, queue := range pool.queues {
+	for _, queue := range slices.Concat(pool.queues, pool.tenantQueues) {
 		queue.Close()
 	}
 }

@@ -7,54 +7,40 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/cluster/clock"
 )
 
-// A sentBatch is the body of a batch request and the lab's transactions in it. It is immutable.
-type sentBatch struct {
-	Session             string           `json:"session"`
-	Sequence            uint64           `json:"sequence"`
-	EncodedTransactions []jsontext.Value `json:"transactions"`
-
-	// previousBody is that of the session's previous batch, or nil.
-	body, previousBody []byte
-	transactions       []*transaction
-}
-
 // A batchRecorder is the HTTP transport of one queue. It records each batch request as an attempt of every transaction in
 // it, so that the checker sees the replicas, refusals and timeouts that the queue hides from its caller.
 type batchRecorder struct {
 	driver *Driver
 	urls   []string
-	// requestMutex is held during each batch request, and guards latest.
-	requestMutex sync.Mutex
-	latest       *sentBatch
-	// cancelRequest ends the latest request. The client keeps a hedged one open, but a transaction's attempts must not overlap.
-	cancelRequest atomic.Pointer[context.CancelFunc]
+	batchIdentifier
 
-	mutex sync.Mutex
-	// unsent is keyed by encoding. Equal transactions share a tenant, so the queue sends them in the order of their submission.
-	unsent map[string][]*transaction
+	requestsMutex sync.Mutex
+	// requests has the latest request of each batch that has one in progress, by the prefix of its body.
+	requests map[string]*openRequest
+}
+
+type openRequest struct {
+	cancel context.CancelFunc
+	done   chan struct{}
 }
 
 func newBatchRecorder(driver *Driver) *batchRecorder {
-	return &batchRecorder{driver: driver, urls: driver.config.Cluster.GetURLs(), latest: &sentBatch{}, unsent: map[string][]*transaction{}}
-}
-
-// expectTransaction must precede the submission of tx.
-func (recorder *batchRecorder) expectTransaction(tx *transaction, encoding string) {
-	recorder.mutex.Lock()
-	defer recorder.mutex.Unlock()
-	recorder.unsent[encoding] = append(recorder.unsent[encoding], tx)
+	return &batchRecorder{
+		driver: driver, urls: driver.config.Cluster.GetURLs(), requests: map[string]*openRequest{},
+		batchIdentifier: batchIdentifier{unsent: map[string][]*transaction{}, identified: make(chan struct{})},
+	}
 }
 
 // RoundTrip implements http.RoundTripper.
@@ -62,19 +48,54 @@ func (recorder *batchRecorder) RoundTrip(request *http.Request) (*http.Response,
 	if request.URL.Path != "/v1/batches" {
 		return recorder.driver.transport.RoundTrip(request)
 	}
-	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
-	if cancelHedged := recorder.cancelRequest.Swap(&cancel); cancelHedged != nil {
-		(*cancelHedged)()
+	body, err := readRequestBody(request)
+	if err != nil {
+		return nil, err
 	}
-	recorder.requestMutex.Lock()
-	defer recorder.requestMutex.Unlock()
-	return recorder.recordRequest(request.WithContext(ctx))
+	ctx, finishRequest := recorder.replaceRequest(request.Context(), string(batchKeyPattern.Find(body)))
+	defer finishRequest()
+	return recorder.recordRequest(request.WithContext(ctx), body)
 }
 
-func (recorder *batchRecorder) recordRequest(request *http.Request) (*http.Response, error) {
+var batchKeyPattern = regexp.MustCompile(`^\{"session":"[^"]*","sequence":\d+`)
+
+func readRequestBody(request *http.Request) ([]byte, error) {
+	reader, err := request.GetBody()
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	body := make([]byte, request.ContentLength)
+	_, err = io.ReadFull(reader, body)
+	return body, err
+}
+
+// replaceRequest ends the earlier request of a batch. The client keeps a hedged one open, but a transaction's attempts must not overlap.
+func (recorder *batchRecorder) replaceRequest(ctx context.Context, batchKey string) (_ context.Context, finishRequest func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	current := &openRequest{cancel, make(chan struct{})}
+	recorder.requestsMutex.Lock()
+	hedged := recorder.requests[batchKey]
+	recorder.requests[batchKey] = current
+	recorder.requestsMutex.Unlock()
+	if hedged != nil {
+		hedged.cancel()
+		<-hedged.done
+	}
+	return ctx, func() {
+		cancel()
+		close(current.done)
+		recorder.requestsMutex.Lock()
+		defer recorder.requestsMutex.Unlock()
+		if recorder.requests[batchKey] == current {
+			delete(recorder.requests, batchKey)
+		}
+	}
+}
+
+func (recorder *batchRecorder) recordRequest(request *http.Request, requestBody []byte) (*http.Response, error) {
 	// The batch is decoded during the round trip, so that it delays neither this request nor the next.
-	getBatch := sync.OnceValues(func() (*sentBatch, error) { return recorder.identifyBatch(request) })
+	getBatch := sync.OnceValues(func() (*sentBatch, error) { return recorder.identifyBatch(request.Context(), requestBody) })
 	go func() { _, _ = getBatch() }()
 	var isConnected atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }}
@@ -117,61 +138,6 @@ func (recorder *batchRecorder) fetchResponse(request *http.Request) (response *h
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, body, nil
-}
-
-// identifyBatch returns the batch in request, which is either the latest one or replaces it.
-func (recorder *batchRecorder) identifyBatch(request *http.Request) (*sentBatch, error) {
-	reader, err := request.GetBody()
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	batch, previous := &sentBatch{body: make([]byte, request.ContentLength)}, recorder.latest
-	if _, err := io.ReadFull(reader, batch.body); err != nil {
-		return nil, err
-	}
-	if err := json.Unmarshal(batch.body, batch); err != nil {
-		return nil, err
-	}
-	if batch.Session == previous.Session {
-		if batch.Sequence == previous.Sequence && !bytes.Equal(batch.body, previous.body) {
-			return batch, nil // The check of an idle session has no transactions.
-		}
-		if batch.Sequence == previous.Sequence {
-			return previous, nil
-		}
-		batch.previousBody = previous.body
-	}
-	if err := recorder.assignTransactions(batch, previous); err != nil {
-		return nil, err
-	}
-	recorder.latest = batch
-	return batch, nil
-}
-
-// assignTransactions sets batch.transactions. Those of previous that have no final outcome are unsent again.
-func (recorder *batchRecorder) assignTransactions(batch, previous *sentBatch) error {
-	recorder.mutex.Lock()
-	defer recorder.mutex.Unlock()
-	for index, tx := range slices.Backward(previous.transactions) {
-		if !tx.hasFinalOutcome.Load() {
-			key := string(previous.EncodedTransactions[index])
-			recorder.unsent[key] = slices.Insert(recorder.unsent[key], 0, tx)
-		}
-	}
-	for _, encoded := range batch.EncodedTransactions {
-		candidates := recorder.unsent[string(encoded)]
-		switch len(candidates) {
-		case 0:
-			return fmt.Errorf("batch %d has a transaction that is not pending: %s", batch.Sequence, encoded)
-		case 1:
-			delete(recorder.unsent, string(encoded))
-		default:
-			recorder.unsent[string(encoded)] = candidates[1:]
-		}
-		batch.transactions = append(batch.transactions, candidates[0])
-	}
-	return nil
 }
 
 // describeBatchResponse returns one attempt for each transaction of a batch.

@@ -93,7 +93,7 @@ func (driver *Driver) releaseChange(ctx context.Context, c *change, isReached fu
 	for _, index := range c.Predecessors {
 		state, earlier := &driver.steps[index], driver.getEvent(index)
 		required := state.hasResult
-		if earlier.Tenant == c.event.Tenant && driver.usesQueue(earlier, state) && driver.usesQueue(c.event, c.stepState) {
+		if earlier.Tenant == c.event.Tenant && state.token == c.token && driver.usesQueue(earlier, state) && driver.usesQueue(c.event, c.stepState) {
 			required = state.isOrdered
 		}
 		if !isReached(required) {
@@ -114,6 +114,9 @@ func (driver *Driver) releaseChange(ctx context.Context, c *change, isReached fu
 		port.IsDeletionSent.Store(true)
 	}
 	if driver.usesQueue(c.event, c.stepState) {
+		if c.token != nil {
+			tenantQueue = c.token.queue
+		}
 		c.queue = cmp.Or(tenantQueue, driver.queues.selectQueue())
 		c.submission, err = c.queue.submitTransaction(ctx, c.tx, c.encoding)
 		close(c.isOrdered)
@@ -172,10 +175,9 @@ func (driver *Driver) getEvent(stepIndex int) *workload.Event {
 	return &driver.config.Plan.Workload.Events[driver.config.Plan.Steps[stepIndex].EventIndex]
 }
 
-// usesQueue is false for a change that names its replica, because a queue selects its own. It is false for a tenant's
-// token, because a queue has one token.
+// usesQueue is false for a change that names its replica, because a queue selects its own.
 func (driver *Driver) usesQueue(event *workload.Event, state *stepState) bool {
-	return !driver.config.SendsOneAtATime && state.token == nil && event.Replica == ""
+	return !driver.config.SendsOneAtATime && (state.token == nil || state.token.queue != nil) && event.Replica == ""
 }
 
 func waitForClose(ctx context.Context, channel <-chan struct{}) error {

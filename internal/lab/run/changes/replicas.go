@@ -61,7 +61,7 @@ func newReplicaPool(c *cluster.Cluster, transport http.RoundTripper) (*replicaPo
 	}
 	pool := &replicaPool{clients: clients, isUnhealthy: make([]atomic.Bool, len(c.Replicas))}
 	for index := range clients {
-		failoverClient, err := newFailoverClient(c, index, transport)
+		failoverClient, err := newFailoverClient(c, c.Token, index, transport)
 		if err != nil {
 			return nil, err
 		}

@@ -18,7 +18,10 @@ var tenantOperationTypes = []string{
 type tenantToken struct {
 	secret string
 	// getClients returns one client for each replica.
-	getClients func() ([]*client.Client, error)
+	getClients  func() ([]*client.Client, error)
+	changeCount int
+	// queue is nil if each change has a request of its own.
+	queue *changeQueue
 }
 
 func (token *tenantToken) buildCreation(tenant string) client.Operation {
@@ -32,7 +35,7 @@ func (driver *Driver) assignTokens() {
 	driver.tokens = map[string]*tenantToken{}
 	for _, tenant := range driver.config.Plan.Workload.Topology.Tenants {
 		secret := client.NewTokenSecret()
-		driver.tokens[tenant.Name] = &tenantToken{secret, sync.OnceValues(func() ([]*client.Client, error) {
+		driver.tokens[tenant.Name] = &tenantToken{secret: secret, getClients: sync.OnceValues(func() ([]*client.Client, error) {
 			return newReplicaClients(driver.config.Cluster, secret, driver.transport)
 		})}
 	}
@@ -43,10 +46,25 @@ func (driver *Driver) assignTokens() {
 			isDeleted[event.Tenant] = true
 		}
 		needsAdministrator := hasOperation(event, func(operationType string) bool { return !slices.Contains(tenantOperationTypes, operationType) })
-		if !needsAdministrator && !isDeleted[event.Tenant] {
-			driver.steps[index].token = driver.tokens[event.Tenant]
+		if token := driver.tokens[event.Tenant]; token != nil && !needsAdministrator && !isDeleted[event.Tenant] {
+			driver.steps[index].token = token
+			token.changeCount++
 		}
 	}
+}
+
+// openTenantQueues gives each busy tenant a queue, as its own program would have. For the others a session costs more than it saves.
+func (driver *Driver) openTenantQueues() (err error) {
+	const minChangeCount = 20
+	for _, tenant := range driver.config.Plan.Workload.Topology.Tenants {
+		if token, pool := driver.tokens[tenant.Name], driver.queues; token.changeCount >= minChangeCount {
+			if token.queue, err = newChangeQueue(driver, token.secret, len(pool.tenantQueues)%len(driver.config.Cluster.Replicas)); err != nil {
+				return err
+			}
+			pool.tenantQueues = append(pool.tenantQueues, token.queue)
+		}
+	}
+	return nil
 }
 
 func hasOperation(event *workload.Event, isSelected func(operationType string) bool) bool {

@@ -43,7 +43,7 @@ func (driver *Driver) SendUnrecordedChanges(ctx context.Context, origin time.Dur
 		group.Go(func() error {
 			session := &unrecordedSession{driver: driver, transport: driver.transport.Clone()}
 			defer session.transport.CloseIdleConnections()
-			sessionClient, err := newFailoverClient(driver.config.Cluster, index%len(driver.config.Cluster.Replicas), session)
+			sessionClient, err := newFailoverClient(driver.config.Cluster, driver.config.Cluster.Token, index%len(driver.config.Cluster.Replicas), session)
 			if err != nil {
 				return err
 			}
