@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -10,37 +11,41 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A transfer reads or writes a non-blocking descriptor without allocating.
+// A transfer reads or writes a non-blocking descriptor without allocating. It must not be copied after initialize.
 type transfer struct {
-	name       string
-	systemCall uintptr
-	// wait is RawConn.Read or RawConn.Write, and attempt its bound argument.
-	wait    func(func(fd uintptr) bool) error
+	name              string
+	systemCall, flags uintptr
+	// attempt is the argument of RawConn.Read or RawConn.Write.
 	attempt func(fd uintptr) bool
 	buffer  []byte
 	count   uintptr
 	errno   syscall.Errno
 }
 
-func newTransfer(name string, systemCall uintptr, wait func(func(uintptr) bool) error) *transfer {
-	t := &transfer{name: name, systemCall: systemCall, wait: wait}
-	t.attempt = func(fd uintptr) bool {
-		t.count, _, t.errno = unix.RawSyscall(t.systemCall, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer)))
-		return t.errno != unix.EAGAIN
-	}
-	return t
+func (t *transfer) initialize(name string, systemCall, flags uintptr) {
+	t.name, t.systemCall, t.flags, t.attempt = name, systemCall, flags, t.callKernel
 }
 
-func (t *transfer) transferBytes(buffer []byte) (int, error) {
+func (t *transfer) callKernel(fd uintptr) (isDone bool) {
+	t.count, _, t.errno = unix.RawSyscall6(t.systemCall, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer)), t.flags, 0, 0)
+	return t.errno != unix.EAGAIN
+}
+
+func (t *transfer) readBytes(raw syscall.RawConn, buffer []byte) (int, error) {
 	t.buffer = buffer
-	err := t.wait(t.attempt)
+	return t.takeResult(raw.Read(t.attempt))
+}
+
+// takeResult takes the error of the RawConn's method.
+func (t *transfer) takeResult(err error) (int, error) {
+	size := len(t.buffer)
 	t.buffer = nil
 	switch {
 	case err != nil:
 		return 0, err
 	case t.errno != 0:
 		return 0, os.NewSyscallError(t.name, t.errno)
-	case t.count == 0 && len(buffer) > 0:
+	case t.count == 0 && size > 0:
 		return 0, io.EOF
 	default:
 		return int(t.count), nil
@@ -53,28 +58,50 @@ type Socket interface {
 	syscall.Conn
 }
 
-type conn struct {
-	net.Conn
-	reader, writer *transfer
+// A Conn is a Socket with raw reads and writes. Deadlines and Close keep their meaning. At most one read and one write may be in
+// progress at a time. It is one object, because the state of one connection among thousands is in no CPU cache. For the same reason
+// it calls recvfrom and sendto, which skip the kernel's file layer.
+type Conn struct {
+	Socket
+	raw            syscall.RawConn
+	attemptOnce    func(fd uintptr)
+	reader, writer transfer
 }
 
-// WrapSocket returns socket with raw reads and writes. Deadlines and Close keep
-// their meaning. At most one Read and one Write may be in progress at a time.
+// WrapSocket returns a new Conn.
 func WrapSocket(socket Socket) (net.Conn, error) {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	return &conn{socket, newTransfer("read", unix.SYS_READ, raw.Read), newTransfer("write", unix.SYS_WRITE, raw.Write)}, nil
+	c := new(Conn)
+	return c, c.Initialize(socket)
 }
 
-func (c *conn) Read(buffer []byte) (int, error) { return c.reader.transferBytes(buffer) }
+// Initialize is WrapSocket for an embedded Conn, which must not be copied afterwards.
+func (c *Conn) Initialize(socket Socket) (err error) {
+	c.Socket = socket
+	c.reader.initialize("read", unix.SYS_RECVFROM, 0)
+	c.writer.initialize("write", unix.SYS_SENDTO, unix.MSG_NOSIGNAL)
+	c.attemptOnce = func(fd uintptr) { c.writer.callKernel(fd) }
+	c.raw, err = socket.SyscallConn()
+	return err
+}
 
-func (c *conn) Write(buffer []byte) (total int, err error) {
+func (c *Conn) Read(buffer []byte) (int, error) { return c.reader.readBytes(c.raw, buffer) }
+
+func (c *Conn) Write(buffer []byte) (total int, err error) {
 	for total < len(buffer) && err == nil {
 		var count int
-		count, err = c.writer.transferBytes(buffer[total:])
+		c.writer.buffer = buffer[total:]
+		count, err = c.writer.takeResult(c.raw.Write(c.writer.attempt))
 		total += count
 	}
 	return total, err
+}
+
+// TryWrite writes as much of buffer as the socket takes without waiting, which may be nothing.
+func (c *Conn) TryWrite(buffer []byte) (int, error) {
+	c.writer.buffer = buffer
+	count, err := c.writer.takeResult(c.raw.Control(c.attemptOnce))
+	if errors.Is(err, unix.EAGAIN) {
+		return 0, nil
+	}
+	return count, err
 }

@@ -1,6 +1,6 @@
 // Package linux wraps the Linux interfaces that the standard library lacks.
 //
-// WrapSocket, Timer and TryWrite use system calls that
+// Conn and Timer use system calls that
 // do not block and do not notify the Go scheduler.
 //
 // An ordinary system call wakes the runtime's monitor thread, which then polls

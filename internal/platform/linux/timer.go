@@ -13,20 +13,19 @@ import (
 type counterFile struct {
 	*os.File
 	raw     syscall.RawConn
-	reader  *transfer
+	reader  transfer
 	counter [8]byte
 }
 
 func (f *counterFile) adoptDescriptor(fd int, name string) (err error) {
 	f.File = os.NewFile(uintptr(fd), name)
-	if f.raw, err = f.SyscallConn(); err == nil {
-		f.reader = newTransfer("read", unix.SYS_READ, f.raw.Read)
-	}
+	f.reader.initialize("read", unix.SYS_READ, 0)
+	f.raw, err = f.SyscallConn()
 	return err
 }
 
 func (f *counterFile) waitForEvent() error {
-	_, err := f.reader.transferBytes(f.counter[:])
+	_, err := f.reader.readBytes(f.raw, f.counter[:])
 	return err
 }
 

@@ -41,38 +41,34 @@ func (systemNetwork) Dial(ctx context.Context, address string, options DialOptio
 }
 
 // Wrap returns the Conn for connection, which is a *net.TCPConn or already a Conn. It closes connection on failure.
-// The reads and writes of a socket are those of linux.WrapSocket.
+// The reads and writes of a socket are those of linux.Conn.
 func Wrap(connection net.Conn) (Conn, error) {
 	switch connection := connection.(type) {
 	case Conn:
 		return connection, nil
 	case *net.TCPConn:
-		wrapped, wrapErr := linux.WrapSocket(connection)
 		raw, err := connection.SyscallConn()
-		if err := errors.Join(wrapErr, err); err != nil {
+		wrapped := &socket{tcp: connection, raw: raw}
+		if err := errors.Join(err, wrapped.Initialize(connection)); err != nil {
 			return nil, errors.Join(err, connection.Close())
 		}
-		return &socket{Conn: wrapped, tcp: connection, raw: raw, tryWrite: linux.NewTryWrite(raw)}, nil
+		return wrapped, nil
 	default:
 		return nil, errors.Join(fmt.Errorf("connection has type %T, expected a TCP connection", connection), connection.Close())
 	}
 }
 
 type socket struct {
-	net.Conn
-	tcp      *net.TCPConn
-	raw      syscall.RawConn
-	tryWrite func([]byte) (int, error)
-	// writeMutex serializes Write, which a read of the TLS layer can call for an alert.
+	linux.Conn
+	tcp *net.TCPConn
+	raw syscall.RawConn
+	// writeMutex serializes the writes, of which a read of the TLS layer can cause one for an alert.
 	writeMutex sync.Mutex
 	// segmentSize is 0 before LimitSegments.
 	segmentSize int
 	// segmentOffset is the number of bytes written since the last MSG_EOR. The write lock of raw guards it.
 	segmentOffset int
 }
-
-// SyscallConn implements syscall.Conn.
-func (s *socket) SyscallConn() (syscall.RawConn, error) { return s.raw, nil }
 
 func (s *socket) Write(data []byte) (int, error) {
 	if s.segmentSize != 0 {
@@ -87,7 +83,11 @@ func (s *socket) TryWrite(data []byte) (int, error) {
 	if s.segmentSize != 0 {
 		return s.writeSegments(data, false)
 	}
-	return s.tryWrite(data)
+	if !s.writeMutex.TryLock() {
+		return 0, nil
+	}
+	defer s.writeMutex.Unlock()
+	return s.Conn.TryWrite(data)
 }
 
 func (s *socket) writeSegments(data []byte, isBlocking bool) (writtenCount int, err error) {
