@@ -47,6 +47,7 @@ const (
 // A Store persists tables with the contract of tablestore.Store.
 type Store interface {
 	Load() (tablestore.State, error)
+	// Save does not retain delta.
 	Save(state tablestore.State, delta *flowtable.Delta) error
 	Rewrite(state tablestore.State) error
 	Discard() error

@@ -2,12 +2,17 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// minRetainedSize is the size up to which a delta is retained for the store, however small the table is.
-const minRetainedSize = 1 << 20
+const (
+	// minRetainedSize is the size up to which a delta is retained for the store, however small the table is.
+	minRetainedSize = 1 << 20
+	// progressReportInterval separates the answers to the chunks of one delta. An answer costs half as much as a chunk.
+	progressReportInterval = 100 * time.Millisecond
+)
 
 // A deltaAssembler applies the update chunks of one stream as they arrive, so that building a table overlaps its
 // transfer and needs little memory besides that table.
@@ -18,20 +23,31 @@ type deltaAssembler struct {
 	// chunks are retained while size <= maxRetainedSize. Beyond that, the new table costs the store at most twice as much as the delta.
 	chunks                [][]byte
 	size, maxRetainedSize int
+	progressReportTime    time.Time
 }
 
 func (a *deltaAssembler) hasChunks() bool { return a.applier != nil }
 
-// addChunk takes the next chunk of a delta from base.
+// isProgressReportDue reports whether the latest chunk must be answered, and if so records that.
+func (a *deltaAssembler) isProgressReportDue(now time.Time) bool {
+	if now.Sub(a.progressReportTime) < progressReportInterval {
+		return false
+	}
+	a.progressReportTime = now
+	return true
+}
+
+// addChunk takes the next chunk of a delta from base. It does not retain chunk.
 func (a *deltaAssembler) addChunk(base *flowtable.Table, chunk []byte) {
 	if !a.hasChunks() {
 		*a = deltaAssembler{applier: base.BeginDelta(), base: base, maxRetainedSize: max(minRetainedSize, base.Size())}
 	}
 	a.applier.AddUpdates(chunk)
 	a.size += len(chunk)
-	a.chunks = append(a.chunks, chunk)
 	if a.size > a.maxRetainedSize {
 		a.chunks = nil
+	} else {
+		a.chunks = append(a.chunks, slices.Clone(chunk))
 	}
 }
 

@@ -106,21 +106,27 @@ func (a *Agent) exchangeMessages(s *stream, sendFirstMessage func(*stream) error
 		if err != nil {
 			return err
 		}
-		var message protocol.ReplicaMessage
-		if err := message.UnmarshalVT(frame); err != nil {
-			return fmt.Errorf("decode replica message: %w", err)
-		}
-		if message.Delta != nil && message.GetRemainingFreshness() <= 0 {
-			a.waitForPendingHello(s)
-		}
-		reply, err := a.handleMessage(s, &message)
-		if reply != nil {
-			err = errors.Join(err, s.sendMessage(reply))
-		}
-		if err != nil {
+		if err := a.handleFrame(s, frame); err != nil {
 			return err
 		}
 	}
+}
+
+func (a *Agent) handleFrame(s *stream, frame []byte) error {
+	buffer := messageBuffers.Get().(*messageBuffer)
+	defer buffer.release()
+	message, err := buffer.decodeFrame(frame)
+	if err != nil {
+		return fmt.Errorf("decode replica message: %w", err)
+	}
+	if message.Delta != nil && message.GetRemainingFreshness() <= 0 {
+		a.waitForPendingHello(s)
+	}
+	reply, err := a.handleMessage(s, message)
+	if reply != nil {
+		err = errors.Join(err, s.sendMessage(reply))
+	}
+	return err
 }
 
 func (a *Agent) beginStream(s *stream) error {
@@ -216,7 +222,9 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 	case message.Delta != nil:
 		return a.handleDelta(s, message.Delta, message.GetRemainingFreshness() > 0)
 	case len(message.UpdateChunk) > 0:
-		return new(protocol.SwitchMessage), nil // A proxy hides the download's progress from the replica.
+		if s.assembler.isProgressReportDue(time.Now()) {
+			return new(protocol.SwitchMessage), nil // A proxy hides the download's progress from the replica.
+		}
 	case message.Hold != nil:
 		s.isHeld = true
 		a.config.Logger.Warn("the replica sends no deltas; keeping the table", "replica", s.replica.address, "reason", message.Hold.Reason)

@@ -8,16 +8,20 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 )
 
 // HeaderSize is the number of bytes that precede a payload.
 const HeaderSize = 4
 
 const (
-	initialBufferSize = 512
-	// A larger buffer is released once it is drained, because most connections are idle.
-	maxIdleBufferSize = 16 << 10
+	ownBufferSize = 512
+	// pooledBufferSize holds the largest frame of a switch's delta.
+	pooledBufferSize = 65 << 10
 )
+
+// pooledBuffers serve the frames that exceed a reader's own buffer. Most connections are idle, so a few of them serve all.
+var pooledBuffers = sync.Pool{New: func() any { return new([pooledBufferSize]byte) }}
 
 // ErrTooLarge means that a frame exceeds the reader's limit. The stream is unusable afterwards.
 var ErrTooLarge = errors.New("frame too large")
@@ -58,6 +62,7 @@ type Reader struct {
 	maxPayloadSize int
 	buffer         []byte // buffer[start:end] is read from source and not yet returned.
 	start, end     int
+	ownBuffer      [ownBufferSize]byte
 }
 
 // NewReader returns a Reader that refuses payloads above maxPayloadSize bytes.
@@ -101,13 +106,25 @@ func (r *Reader) getFrameSize() int {
 	return HeaderSize + int(binary.BigEndian.Uint32(r.buffer[r.start:]))
 }
 
-// reserveBuffer moves the partial frame to the start of a buffer of at least frameSize bytes.
+// reserveBuffer moves the partial frame to the start of the smallest kind of buffer that holds frameSize bytes.
 func (r *Reader) reserveBuffer(frameSize int) {
-	partial := r.buffer[r.start:r.end]
-	if len(r.buffer) < frameSize || len(r.buffer) > max(frameSize, maxIdleBufferSize) {
-		r.buffer = make([]byte, max(frameSize, initialBufferSize))
-	} else if r.start == 0 {
-		return
+	previous, bufferSize := r.buffer, ownBufferSize
+	if frameSize > ownBufferSize {
+		bufferSize = max(frameSize, pooledBufferSize)
 	}
-	r.start, r.end = 0, copy(r.buffer, partial)
+	switch {
+	case bufferSize == len(previous) && r.start == 0:
+		return
+	case bufferSize == len(previous):
+	case bufferSize == ownBufferSize:
+		r.buffer = r.ownBuffer[:]
+	case bufferSize == pooledBufferSize:
+		r.buffer = pooledBuffers.Get().(*[pooledBufferSize]byte)[:]
+	default:
+		r.buffer = make([]byte, bufferSize)
+	}
+	r.start, r.end = 0, copy(r.buffer, previous[r.start:r.end])
+	if len(previous) == pooledBufferSize && bufferSize != pooledBufferSize {
+		pooledBuffers.Put((*[pooledBufferSize]byte)(previous))
+	}
 }

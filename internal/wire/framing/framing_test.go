@@ -16,7 +16,7 @@ func appendFrame(stream, payload []byte) []byte {
 func TestReaderReturnsFramesForAnyReadSize(t *testing.T) {
 	var stream []byte
 	var payloads [][]byte
-	for index, size := range []int{0, 1, 508, 509, 100_000, 3, 0} {
+	for index, size := range []int{0, 1, 508, 509, 600, pooledBufferSize - HeaderSize, 100_000, 1000, 3, 0} {
 		payloads = append(payloads, bytes.Repeat([]byte{byte(index)}, size))
 		stream = appendFrame(stream, payloads[index])
 	}
@@ -29,7 +29,7 @@ func TestReaderReturnsFramesForAnyReadSize(t *testing.T) {
 		}
 		_, err := reader.ReadFrame()
 		require.Equal(t, io.EOF, err)
-		require.LessOrEqual(t, len(reader.buffer), maxIdleBufferSize)
+		require.LessOrEqual(t, len(reader.buffer), ownBufferSize)
 	}
 }
 
