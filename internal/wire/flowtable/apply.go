@@ -33,6 +33,8 @@ type DeltaApplier struct {
 	partial string
 	// openBlock replaces partial if the table has a SegmentCache.
 	openBlock []byte
+	// lastBlock, unless it is nil, has produced the selected segment.
+	lastBlock *cachedBlock
 	err       error
 }
 

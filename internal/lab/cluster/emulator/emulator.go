@@ -24,6 +24,7 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/partition"
 	"norvale.example/fabric/internal/lab/workload/parallel"
+	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -90,6 +91,7 @@ type Service struct {
 // Serve answers the calls of a Client on connection, until that is closed or ctx ends.
 func Serve(ctx context.Context, connection io.ReadWriteCloser, logger *slog.Logger) error {
 	debug.SetGCPercent(gcPercent)
+	daemon.RequestHugePages() // Each delta reads the cold state of another host.
 	server := rpc.NewServer()
 	if err := server.RegisterName(serviceName, &Service{logger: logger}); err != nil {
 		return err
