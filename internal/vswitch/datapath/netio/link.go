@@ -35,20 +35,25 @@ func ActivateLink(name, alias string, mtu int) error {
 	if err := DeleteLink(getClaimName(name)); err != nil {
 		return err
 	}
-	ipv6Err := netlink.LinkSetIP6AddrGenMode(link, addressGenerationNone)
-	if errors.Is(ipv6Err, unix.EAFNOSUPPORT) {
-		ipv6Err = nil // The kernel has no IPv6.
-	}
 	nameErr := netlink.LinkAddAltName(link, originalNamePrefix+name)
 	if errors.Is(nameErr, unix.EEXIST) {
 		nameErr = nil
 	}
-	err = errors.Join(ipv6Err, nameErr, netlink.LinkSetAlias(link, alias), netlink.LinkSetMTU(link, mtu),
+	err = errors.Join(DisableIPv6Address(link), nameErr, netlink.LinkSetAlias(link, alias), netlink.LinkSetMTU(link, mtu),
 		netlink.LinkSetTxQLen(link, tapQueueLength), netlink.LinkSetARPOff(link), LimitFrameLength(link), netlink.LinkSetUp(link))
 	if err != nil {
 		return fmt.Errorf("configure device %q: %w", name, err)
 	}
 	return nil
+}
+
+// DisableIPv6Address keeps the host from taking a link-local address on link.
+func DisableIPv6Address(link netlink.Link) error {
+	err := netlink.LinkSetIP6AddrGenMode(link, addressGenerationNone)
+	if errors.Is(err, unix.EAFNOSUPPORT) {
+		return nil // The kernel has no IPv6.
+	}
+	return err
 }
 
 // ListActiveLinks returns the names of the devices that are up, and have a carrier and at least mtu.

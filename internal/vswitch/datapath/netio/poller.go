@@ -90,7 +90,7 @@ func (p *Poller) Remove(fd int) error {
 // Stop makes the current or next Run method return.
 func (p *Poller) Stop() {
 	p.isStopped.Store(true)
-	p.wake()
+	p.Wake()
 }
 
 // A busyScore counts recent short waits, so that an isolated exchange of a few packets causes no busy polling.
@@ -187,7 +187,7 @@ func (p *Poller) RunShared(handle Handler) error {
 	// One Read call spans all rounds, because each new call would discard a pending edge.
 	return connection.Read(func(uintptr) bool {
 		if p.dispatchEvents(p.pollEvents(), handle) {
-			p.wake()
+			p.Wake()
 		}
 		return p.isStopped.Load()
 	})
@@ -219,7 +219,8 @@ func (p *Poller) addEvents(fd int, token uint64, events uint32) error {
 	return unix.EpollCtl(p.epollFD, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events, Fd: int32(token), Pad: int32(token >> 32)})
 }
 
-func (p *Poller) wake() {
+// Wake requests a call of the Handler. Any goroutine may call it.
+func (p *Poller) Wake() {
 	increment := uint64(1)
 	// The write fails only after 2^64 increments.
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.wakeFD), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"go4.org/netipx"
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+)
+
+const (
+	// DeviceName is the name of the TUN device, which the BIRD configuration uses too.
+	DeviceName = "fabric-gateway"
+	// deviceMTU passes every packet to the switch, which knows the MTU toward each host and answers from the public address.
+	deviceMTU = 65535
+	// queueLength is the number of packets that wait for one worker: about 5 ms of its work.
+	queueLength = 4096
+)
+
+// A device is the TUN device with its routes. It is not safe for concurrent use.
+type device struct {
+	queues []*netio.TAP
+	index  int
+	// pools has the routes that the device had at the last update.
+	pools []netip.Prefix
+}
+
+// openDevice returns a device that is down.
+func openDevice(queueCount int) (*device, error) {
+	d := new(device)
+	if err := d.createLink(queueCount); err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	return d, nil
+}
+
+func (d *device) createLink(queueCount int) error {
+	for range queueCount {
+		queue, err := netio.OpenTUNQueue(DeviceName)
+		if err != nil {
+			return err
+		}
+		d.queues = append(d.queues, queue)
+	}
+	link, err := netlink.LinkByName(DeviceName)
+	if err == nil {
+		d.index = link.Attrs().Index
+		err = errors.Join(netlink.LinkSetMTU(link, deviceMTU), netlink.LinkSetTxQLen(link, queueLength), netio.DisableIPv6Address(link))
+	}
+	if err == nil {
+		// The device never stops a queue, so a qdisc would only add a lock for each packet.
+		attributes := netlink.QdiscAttrs{LinkIndex: d.index, Parent: netlink.HANDLE_ROOT}
+		err = netlink.QdiscReplace(&netlink.GenericQdisc{QdiscAttrs: attributes, QdiscType: "noqueue"})
+	}
+	if err != nil {
+		return fmt.Errorf("configure device %q: %w", DeviceName, err)
+	}
+	return nil
+}
+
+func (d *device) close() (err error) {
+	for _, queue := range d.queues {
+		err = errors.Join(err, queue.Close())
+	}
+	return err
+}
+
+// announce brings the device up and routes exactly pools to it. It returns errDeviceLost if the device must be opened again.
+func (d *device) announce(pools []netip.Prefix) error {
+	link, err := d.findLink()
+	if err != nil {
+		return err
+	}
+	if link.Attrs().Flags&net.FlagUp == 0 {
+		if err := netlink.LinkSetUp(link); err != nil {
+			return fmt.Errorf("bring up device %q: %w", DeviceName, err)
+		}
+	}
+	for _, former := range d.pools {
+		if slices.Contains(pools, former) {
+			continue
+		}
+		if err := netlink.RouteDel(d.newRoute(former)); err != nil && !errors.Is(err, unix.ESRCH) {
+			return fmt.Errorf("delete the route of pool %s: %w", former, err)
+		}
+	}
+	d.pools = pools
+	for _, pool := range pools {
+		// The kernel reports no change if the route exists.
+		if err := netlink.RouteReplace(d.newRoute(pool)); err != nil {
+			return fmt.Errorf("route pool %s to device %q: %w", pool, DeviceName, err)
+		}
+	}
+	return nil
+}
+
+// withdraw takes the device down, which deletes its routes.
+func (d *device) withdraw() error {
+	link, err := d.findLink()
+	if err != nil {
+		return err
+	}
+	return netlink.LinkSetDown(link)
+}
+
+var errDeviceLost = fmt.Errorf("device %q was deleted or renamed", DeviceName)
+
+func (d *device) findLink() (netlink.Link, error) {
+	link, err := netlink.LinkByName(DeviceName)
+	if _, isMissing := errors.AsType[netlink.LinkNotFoundError](err); isMissing || err == nil && link.Attrs().Index != d.index {
+		return nil, errDeviceLost
+	}
+	return link, err
+}
+
+func (d *device) newRoute(pool netip.Prefix) *netlink.Route {
+	return &netlink.Route{LinkIndex: d.index, Dst: netipx.PrefixIPNet(pool), Scope: netlink.SCOPE_LINK, Protocol: unix.RTPROT_STATIC}
+}

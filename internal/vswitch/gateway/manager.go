@@ -1,0 +1,215 @@
+// Package gateway attaches a gateway's switch to its host: the TUN device, the routes of the address pools, and the watchdog.
+// A routing daemon announces those routes. The packets themselves are the job of package datapath.
+//
+// Invariants:
+//   - The pools are routed to the device only while the workers run and the underlay works. The process's end, and
+//     silenceTimeout without either, remove the routes.
+//   - Hosts are told to send to the gateway only while the kernel also has a route to the outside.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"go4.org/netipx"
+
+	"norvale.example/fabric/internal/platform/daemon"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+)
+
+const (
+	// CheckInterval is the time between two heartbeats, and between two calls of Config.CheckUnderlay.
+	CheckInterval = 100 * time.Millisecond
+	// silenceTimeout leaves half of the permitted outage of 1.5 s to the routing daemon and the router.
+	silenceTimeout = 750 * time.Millisecond
+)
+
+var (
+	errStarting = errors.New("the gateway is starting")
+	errStalled  = errors.New("a worker has stalled")
+	errIsolated = errors.New("no host and no other gateway answers on the underlay")
+)
+
+// An Attachment is what the workers need of the host. It is immutable.
+type Attachment struct {
+	// Worker i reads and writes Queues[i].
+	Queues []*netio.TAP
+	// Protected has the addresses that are no outside peer of any guest.
+	Protected *netipx.IPSet
+}
+
+// Config configures a Manager. Its functions must be safe for concurrent use.
+type Config struct {
+	TunnelAddress netip.Addr
+	// ProtectedCIDRs extends Attachment.Protected.
+	ProtectedCIDRs []netip.Prefix
+	// WatchdogCommand starts a process that calls RunWatchdog with its standard input.
+	WatchdogCommand []string
+	// Pollers has one element per worker. Each reports its queue with Token.
+	Pollers []*netio.Poller
+	Token   uint64
+	// SetAttachment returns once no worker uses the previous value. nil stops the gateway's forwarding.
+	SetAttachment func(*Attachment)
+	// SetServing sets what the switch answers to the probes of hosts.
+	SetServing func(bool)
+	// CheckWorkers reports whether every worker has run since its last true result.
+	CheckWorkers func() bool
+	// CheckUnderlay reports whether the underlay has been seen to work since its last call.
+	CheckUnderlay func() bool
+	Logger        *slog.Logger
+}
+
+// A Manager keeps the host's state in line with the switch's role. It is safe for concurrent use.
+type Manager struct {
+	config Config
+	// changed is raised after each change of the role, the pools, the switch's health, or the host's devices and routes.
+	changed chan struct{}
+
+	mutex     sync.Mutex
+	isGateway bool
+	pools     []netip.Prefix
+	// healthError says why the routes must be withdrawn, and hostError why the last update of the host failed.
+	healthError, hostError error
+}
+
+// NewManager starts no goroutine.
+func NewManager(config Config) *Manager {
+	return &Manager{config: config, changed: make(chan struct{}, 1)}
+}
+
+// SetRole says whether the host is a gateway, and for which pools. It does not block.
+func (m *Manager) SetRole(isGateway bool, pools []netip.Prefix) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if isGateway != m.isGateway || !slices.Equal(pools, m.pools) {
+		m.isGateway, m.pools = isGateway, pools
+		daemon.SendSignal(m.changed)
+	}
+}
+
+// Check returns why a gateway does not carry its share of the traffic. It returns nil on any other host.
+func (m *Manager) Check() (isGateway bool, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isGateway {
+		return false, nil
+	}
+	return true, errors.Join(m.healthError, m.hostError)
+}
+
+// Run follows SetRole until ctx ends. It costs nothing while the host is no gateway.
+func (m *Manager) Run(ctx context.Context) error {
+	for {
+		m.setHealth(errStarting)
+		for isGateway := false; !isGateway; isGateway, _ = m.Check() {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-m.changed:
+			}
+		}
+		m.runGateway(ctx)
+	}
+}
+
+// runGateway returns when ctx or the role ends.
+func (m *Manager) runGateway(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The heartbeats have their own goroutine, because the kernel can delay a netlink request for seconds.
+	group.Go(func() { m.watchHealth(ctx) })
+	group.Go(func() {
+		if err := netio.WatchRoutes(ctx, func() { daemon.SendSignal(m.changed) }); err != nil {
+			m.config.Logger.Error("the gateway notices changes of routes only once a second", "error", err)
+		}
+	})
+	host := hostState{config: &m.config}
+	defer host.detach()
+	for {
+		m.mutex.Lock()
+		isGateway, pools, isHealthy := m.isGateway, m.pools, m.healthError == nil
+		m.mutex.Unlock()
+		if !isGateway {
+			return
+		}
+		err := host.update(pools, isHealthy)
+		m.config.SetServing(isHealthy && err == nil)
+		m.setError(&m.hostError, err)
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.changed:
+		case <-time.After(time.Second): // For a failed update, and for settings whose changes the kernel does not report.
+		}
+	}
+}
+
+// watchHealth sends the heartbeats, and sets healthError.
+func (m *Manager) watchHealth(ctx context.Context) {
+	var watchdog *watchdogProcess
+	var ranAt, connectedAt time.Time
+	for ticks := time.Tick(CheckInterval); ; {
+		var err error
+		if watchdog == nil {
+			watchdog, err = startWatchdog(m.config.WatchdogCommand)
+		}
+		if err == nil && m.config.CheckWorkers() {
+			ranAt, err = time.Now(), watchdog.sendHeartbeat()
+		}
+		if m.config.CheckUnderlay() {
+			connectedAt = time.Now()
+		}
+		switch {
+		case err != nil && watchdog != nil:
+			m.config.Logger.Error("restarting the gateway's watchdog", "error", err)
+			watchdog.stop()
+			watchdog = nil
+		case err != nil:
+			m.setHealth(err)
+		case time.Since(ranAt) > silenceTimeout-CheckInterval: // Earlier than the watchdog, whose action an update would undo.
+			m.setHealth(errStalled)
+		case time.Since(connectedAt) > silenceTimeout:
+			m.setHealth(errIsolated)
+		default:
+			m.setHealth(nil)
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			if watchdog != nil {
+				watchdog.stop()
+			}
+			return
+		}
+	}
+}
+
+func (m *Manager) setHealth(err error) {
+	if m.setError(&m.healthError, err) {
+		daemon.SendSignal(m.changed)
+	}
+}
+
+// setError logs each change of field.
+func (m *Manager) setError(field *error, err error) (isChanged bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := *field
+	*field = err
+	if (previous == nil) == (err == nil) && (err == nil || previous.Error() == err.Error()) {
+		return false
+	}
+	if err != nil && !errors.Is(err, errStarting) {
+		m.config.Logger.Warn("the gateway does not forward", "error", err)
+	} else if m.healthError == nil && m.hostError == nil {
+		m.config.Logger.Info("the gateway forwards")
+	}
+	return true
+}

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"go4.org/netipx"
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+)
+
+// sampleOutsideAddress is only looked up, never sent to. Its prefix is retired (RFC 7526), so only a default route covers it.
+var sampleOutsideAddress = netip.MustParseAddr("192.88.99.1")
+
+// unroutableRanges are neither the source nor the destination of outside traffic (RFC 1812, section 5.3.7; RFC 3927).
+var unroutableRanges = []netip.Prefix{
+	netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("127.0.0.0/8"),
+	netip.MustParsePrefix("169.254.0.0/16"), netip.MustParsePrefix("224.0.0.0/3"),
+}
+
+// findUplinks returns the devices on which the kernel would forward a packet of pool to the outside.
+// The lookup covers the forwarding setting, reverse path filters and routing rules.
+func findUplinks(deviceIndex int, pool netip.Prefix) (uplinkIndexes []int, err error) {
+	routes, err := netlink.RouteGetWithOptions(sampleOutsideAddress.AsSlice(), &netlink.RouteGetOptions{
+		IifIndex: deviceIndex, SrcAddr: pool.Addr().AsSlice(), FIBMatch: true,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the host has no default route, or net.ipv4.ip_forward is 0: %w", err)
+	}
+	for _, route := range routes {
+		for _, nextHop := range listNextHops(&route) {
+			if nextHop.Flags&(unix.RTNH_F_LINKDOWN|unix.RTNH_F_DEAD) == 0 {
+				uplinkIndexes = append(uplinkIndexes, nextHop.LinkIndex)
+			}
+		}
+	}
+	if len(uplinkIndexes) == 0 {
+		return nil, errors.New("the device of the default route has no carrier")
+	}
+	return uplinkIndexes, nil
+}
+
+func listNextHops(route *netlink.Route) []*netlink.NexthopInfo {
+	if len(route.MultiPath) > 0 {
+		return route.MultiPath
+	}
+	return []*netlink.NexthopInfo{{LinkIndex: route.LinkIndex, Flags: route.Flags}}
+}
+
+// loadProtectedAddresses returns what no guest may reach through the gateway: the unroutable ranges, configured, the host's own
+// addresses, and the underlay. That is the subnet of the tunnel address's device and, if the device is no uplink, its other routes.
+func loadProtectedAddresses(tunnelAddress netip.Addr, uplinkIndexes []int, configured []netip.Prefix) (*netipx.IPSet, error) {
+	var builder netipx.IPSetBuilder
+	for _, prefix := range slices.Concat(unroutableRanges, configured) {
+		builder.AddPrefix(prefix)
+	}
+	underlayIndex := -1
+	if link, err := netio.FindAddressLink(tunnelAddress); err == nil {
+		underlayIndex = link.Attrs().Index
+	}
+	isUnderlaySeparate := len(uplinkIndexes) > 0 && !slices.Contains(uplinkIndexes, underlayIndex)
+	err := netlink.RouteListFilteredIter(netlink.FAMILY_V4, new(netlink.Route), netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
+		destination, _ := netipx.FromStdIPNet(route.Dst)
+		isViaUnderlay := slices.ContainsFunc(listNextHops(&route), func(hop *netlink.NexthopInfo) bool { return hop.LinkIndex == underlayIndex })
+		isUnderlay := isViaUnderlay && (route.Scope == netlink.SCOPE_LINK || isUnderlaySeparate)
+		if destination.Bits() > 0 && (route.Table == unix.RT_TABLE_LOCAL || isUnderlay) {
+			builder.AddPrefix(destination)
+		}
+		return true
+	})
+	// The change that interrupts a listing causes another one.
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return nil, fmt.Errorf("list routes: %w", err)
+	}
+	return builder.IPSet()
+}
