@@ -50,6 +50,7 @@ func (r DropReason) IsPolicy() bool { return r == DropEgressDenied || r == DropI
 // A Translation is how the headers of a packet change before it is output.
 type Translation struct {
 	DestinationMAC MAC
+	NAT            NAT
 }
 
 // A Decision is the stateless result for one flow under one table.
@@ -62,7 +63,7 @@ type Decision struct {
 	ReverseAllowed bool
 	// IsGatewayPing is set by TraceFlow if the switch answers the packet itself.
 	IsGatewayPing bool
-	// Source, Destination, Translation and Verdict are valid with NextHopEndpoint.
+	// Source, Destination, Translation and Verdict are valid with NextHopEndpoint. An outside end has only an ID: see NewOutsideID.
 	Source, Destination Endpoint
 	Translation         Translation
 	Verdict
@@ -74,7 +75,9 @@ type Decision struct {
 // Decide takes a flow through the stages: the source check, the next hop, the translation and the policy.
 // The sending and the receiving switch both call it. It does not allocate.
 func (t *Table) Decide(flow *Flow) (decision Decision) {
-	if flow.TunnelSource.IsValid() {
+	if flow.TunnelSource.IsValid() && IsOutsideID(flow.SourcePortID) {
+		decision.Drop = t.resolveInbound(flow, &decision)
+	} else if flow.TunnelSource.IsValid() {
 		// The tunnel header names the next hop, in whose network the source is then found.
 		if decision.Drop = t.resolveTunnelNextHop(flow, &decision); decision.Drop == DropNone {
 			decision.Drop = t.checkTunnelSource(flow, &decision)
@@ -91,13 +94,9 @@ func (t *Table) Decide(flow *Flow) (decision Decision) {
 		decision.Drop = DropPortDisabled
 	}
 	if decision.Drop == DropNone {
-		decision.NextHop, decision.Translation = NextHopEndpoint, translateHeaders(&decision.Destination)
+		// A guest sends the frames for other subnets to GatewayMAC.
+		decision.NextHop, decision.Translation.DestinationMAC = NextHopEndpoint, decision.Destination.MAC
 		t.applyPolicy(flow, &decision)
 	}
 	return decision
-}
-
-// translateHeaders addresses a frame to its next hop. A guest sends the frames for other subnets to GatewayMAC.
-func translateHeaders(destination *Endpoint) Translation {
-	return Translation{DestinationMAC: destination.MAC}
 }

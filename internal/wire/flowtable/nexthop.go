@@ -18,7 +18,7 @@ var broadcastIP = netip.AddrFrom4([4]byte{255, 255, 255, 255})
 func (t *Table) resolveNextHop(flow *Flow, decision *Decision) DropReason {
 	decision.Destination, _ = t.findEndpoint(decision.Source.NetworkID, flow.DestinationIP, &decision.Dependencies)
 	if decision.Destination.BindingCount == 0 {
-		return DropNoDestination
+		return t.resolveOutbound(flow, decision)
 	}
 	return DropNone
 }

@@ -51,7 +51,7 @@ func (b PortBlock) ContainsPort(port uint16) bool {
 	return b.FirstPort != 0 && b.FirstPort <= port && port <= b.LastPort
 }
 
-// OutsideAccess holds the public addresses of a port. With both, new outbound connections use OneToOne.
+// OutsideAccess holds the public addresses of a port. With both, only its secondary addresses use Shared.
 type OutsideAccess struct {
 	// OneToOne stands for the port's primary address, in both directions.
 	OneToOne PublicAddress `json:"one_to_one,omitzero"`

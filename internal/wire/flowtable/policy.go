@@ -18,6 +18,9 @@ func (t *Table) applyPolicy(flow *Flow, decision *Decision) {
 	reverse := Flow{SourceIP: flow.DestinationIP, DestinationIP: flow.SourceIP, Protocol: flow.Protocol, DestinationPort: flow.SourcePort}
 	decision.Verdict = t.evaluateRules(source, destination, flow, &decision.ScannedRuleCount)
 	decision.ReverseAllowed = t.evaluateRules(destination, source, &reverse, &decision.ScannedRuleCount).IsAllowed()
+	if IsSharedID(decision.Source.ID) {
+		decision.Ingress = RuleMatch{Action: Deny} // No rule opens a shared address.
+	}
 	if decision.Egress.Action == Deny {
 		decision.Drop = DropEgressDenied
 	} else if decision.Ingress.Action == Deny {

@@ -26,15 +26,23 @@ func (t *Table) checkTunnelSource(flow *Flow, decision *Decision) DropReason {
 		if binding.TunnelAddress.Addr() != flow.TunnelSource {
 			continue
 		}
-		if binding.Fenced {
-			return DropFencedHost
+		if reason = binding.CheckSender(flow.IsTunnelPortUnprivileged); reason != DropNone {
+			break
 		}
-		if binding.HasPrivilegedTunnelPort && flow.IsTunnelPortUnprivileged {
-			return DropUnprivilegedTunnelPort
-		}
-		reason = DropNone
 	}
 	return reason
+}
+
+// CheckSender judges a tunnel packet from the address of b.
+func (b *Binding) CheckSender(isPortUnprivileged bool) DropReason {
+	switch {
+	case b.Fenced:
+		return DropFencedHost
+	case b.HasPrivilegedTunnelPort && isPortUnprivileged:
+		return DropUnprivilegedTunnelPort
+	default:
+		return DropNone
+	}
 }
 
 // FindSender returns the endpoint sourceID if it may send from sourceIP to the local endpoint destinationID. It does not allocate.
