@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,12 +14,13 @@ import (
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/gateway"
 )
 
 func main() {
 	defer runtime.KeepAlive(configureGarbageCollector())
 	root := &cobra.Command{Use: "fabric-switch", Short: "The virtual switch of one host"}
-	root.AddCommand(newEnrollCommand(), newRunCommand(), newReservePortsCommand(), newHoldTunnelPortCommand())
+	root.AddCommand(newEnrollCommand(), newRunCommand(), newReservePortsCommand(), newHoldTunnelPortCommand(), newWatchGatewayCommand())
 	daemon.Main(root)
 }
 
@@ -91,6 +93,22 @@ func newHoldTunnelPortCommand() *cobra.Command {
 	return command
 }
 
+const watchGatewayCommand = "watch-gateway"
+
+func newWatchGatewayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:    watchGatewayCommand,
+		Short:  "Withdraw a gateway's routes while its switch, which starts this command, sends no heartbeats",
+		Args:   cobra.NoArgs,
+		Hidden: true,
+	}
+	logger := daemon.AddLogFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return gateway.RunWatchdog(command.Context(), os.Stdin, logger)
+	}
+	return command
+}
+
 func newRunCommand() *cobra.Command {
 	var config vswitch.Config
 	command := &cobra.Command{
@@ -101,6 +119,7 @@ func newRunCommand() *cobra.Command {
 			configureScheduler(command.Context(), max(config.Datapath.WorkerCount, 1), config.Logger)
 			config.Datapath.ReportStarvation = newStarvationHandler()
 			config.Datapath.TunnelHolderPath = vswitch.GetTunnelHolderPath(config.CredentialsDirectory)
+			config.Datapath.WatchdogCommand = []string{"/proc/self/exe", watchGatewayCommand} // An upgrade may have replaced the file.
 			return vswitch.Run(command.Context(), config)
 		},
 	}
@@ -126,6 +145,17 @@ func newRunCommand() *cobra.Command {
 		"largest packet between hosts (default: the MTU of the tunnel address's device or, on lo, of the routes to the peers)")
 	flags.StringSliceVar(&config.Datapath.UnderlayDevices, "underlay-devices", nil,
 		"with --tap, the only `devices` besides the tunnel address's that may carry tunnel packets (default: from routes and probes)")
+	flags.Func("protected-cidrs", "on a gateway, comma-separated `prefixes` that no guest may reach, besides the host's addresses and the underlay",
+		func(list string) error {
+			for text := range strings.SplitSeq(list, ",") {
+				prefix, err := netip.ParsePrefix(strings.TrimSpace(text))
+				if err != nil {
+					return err
+				}
+				config.Datapath.ProtectedCIDRs = append(config.Datapath.ProtectedCIDRs, prefix)
+			}
+			return nil
+		})
 	flags.StringVar(&config.Datapath.ConnectionFile, "connection-file", "",
 		"file that keeps tracked connections across restarts (default with --tap: in /dev/shm)")
 	daemon.AllowOverride(flags, "connection-file")

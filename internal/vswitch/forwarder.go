@@ -77,6 +77,10 @@ func (f *forwarder) listReadinessChecks() []monitoring.Check {
 		{Name: "tunnel", Run: func(context.Context) error { return f.datapath.CheckTunnel() }},
 		{Name: "connection_file", Run: func(context.Context) error { return f.datapath.CheckConnectionFile() }},
 		{Name: "devices", Run: func(context.Context) error { return f.datapath.CheckDevices() }},
+		{Name: "gateway", Run: func(context.Context) error {
+			_, err := f.datapath.CheckGateway()
+			return err
+		}},
 	}
 }
 

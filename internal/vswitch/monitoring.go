@@ -73,6 +73,13 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("store_failed", "1 while the table in force is not durable.", convertBool(status.StoreErr != nil))
 	addGauge("cached_flows", "Entries in the flow cache.", float64(statistics.CachedFlowCount))
 	addGauge("connections", "Tracked connections.", float64(statistics.ConnectionCount))
+	if isGateway, err := c.forwarder.datapath.CheckGateway(); isGateway {
+		addGauge("gateway_forwarding", "1 while this gateway routes its pools and has an uplink.", convertBool(err == nil))
+	}
+	if gatewayCount, failedCount := c.forwarder.datapath.CountGateways(); gatewayCount > 0 {
+		addGauge("gateways", "Gateways in the table in force.", float64(gatewayCount))
+		addGauge("failed_gateways", "Gateways that did not forward at this host's last check.", float64(failedCount))
+	}
 	if credentials, err := c.enrollment.getCredentials(); err == nil {
 		expiry := credentials.GetStoredCertificate().NotAfter
 		addGauge("certificate_expiry_timestamp_seconds", "When the host certificate expires.", float64(expiry.Unix()))

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/datapath/pathmtu"
 	"norvale.example/fabric/internal/vswitch/datapath/scheduler"
 )
 
@@ -54,4 +56,8 @@ type encapsulation interface {
 	getOverhead() int
 	// addFrame queues f for the host at output.Remote, as packets that fit the path.
 	addFrame(f *frame, result *flowcache.Result, output *flowcache.Output)
+	// findPathMTU returns the largest inner packet for remote. It also returns the path until its first measurement has ended.
+	findPathMTU(f *frame, remote netio.Address) (unmeasured *pathmtu.Path, mtu int)
+	// sendFrame queues f as packets of at most mtu bytes, whatever its DF bit. flowHash selects among the paths.
+	sendFrame(f *frame, header packet.TunnelHeader, remote netio.Address, flowHash uint32, mtu int)
 }

@@ -54,6 +54,9 @@ type Config struct {
 	UnderlayMTU int
 	// UnderlayDevices, if not empty, replaces the routes as the source of the devices that may carry tunnel packets.
 	UnderlayDevices []string
+	// ProtectedCIDRs and WatchdogCommand apply while the host is a gateway: see gateway.Config.
+	ProtectedCIDRs  []netip.Prefix
+	WatchdogCommand []string
 	Logger          *slog.Logger
 }
 

@@ -18,8 +18,10 @@ import (
 
 // trackingState is the part of a Datapath that tracks connections and fragments. All workers share it.
 type trackingState struct {
-	connections        *conntrack.Table
-	fragments          fragment.Tracker
+	connections *conntrack.Table
+	fragments   fragment.Tracker
+	// unlocatedFragments has those in packet.StageUnlocated, which may belong to any port of their shared address.
+	unlocatedFragments fragment.Tracker
 	replicator         *migration.Replicator
 	hasAssignedTenants bool
 	// limitedPortIDs has the local ports with a limit of concurrent connections. It is guarded by Datapath.mutex.
@@ -101,6 +103,9 @@ func (d *Datapath) exemptUnreachableEntries() {
 		d.connections.MarkOrphanedEntries(portID, conntrack.Now())
 		reachablePortIDs := make(map[packet.Address]uint64)
 		d.connections.ExemptEntries(portID, func(key *conntrack.Key) bool {
+			if flowtable.IsOutsideID(key.DestinationPortID) {
+				return table.GetOutsideID(&source, key.SourceIP.ToAddr()) != key.DestinationPortID
+			}
 			reachableID, isKnown := reachablePortIDs[key.DestinationIP]
 			if !isKnown {
 				destination, _ := table.FindEndpoint(source.NetworkID, key.DestinationIP.ToAddr())
@@ -117,7 +122,7 @@ func (d *Datapath) exemptUnreachableEntries() {
 // addTrackingStatistics adds the counts that no worker holds.
 func (d *Datapath) addTrackingStatistics(statistics *Statistics, totals *counterValues) {
 	statistics.ConnectionCount = d.connections.Len()
-	totals[dropOrphanFragment] += d.fragments.GetDiscardCount(conntrack.Now())
+	totals[dropOrphanFragment] += d.fragments.GetDiscardCount(conntrack.Now()) + d.unlocatedFragments.GetDiscardCount(conntrack.Now())
 }
 
 // A Connection is an entry of the connection table. Both ports of an ICMP echo are its identifier.

@@ -33,6 +33,7 @@ type Datapath struct {
 	// clusterTag marks the packets of this cluster, whose port ids a former cluster on the same hosts also has.
 	clusterTag uint32
 	trackingState
+	gatewayRole
 	// taps is nil unless Config.EnableTAP is set.
 	taps *tap.Manager
 	// syntheticSockets has at most one element.
@@ -61,7 +62,9 @@ func New(config Config) (*Datapath, error) {
 		d.storedFiles[file.Name()] = file
 		defer file.Close()
 	}
-	steps := []func() error{d.openUnderlay, d.openSyntheticSocket, d.openConnections, d.createWorkers, d.initializeGuestMTU, d.createTAPManager}
+	steps := []func() error{
+		d.openUnderlay, d.openSyntheticSocket, d.openConnections, d.createWorkers, d.initializeGuestMTU, d.createTAPManager, d.createGatewayManager,
+	}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, d.Close())
@@ -84,6 +87,7 @@ func (d *Datapath) Run(ctx context.Context) error {
 	if d.taps != nil {
 		// This precedes the workers, so that the tunnel packets that were queued during a restart find their devices.
 		d.taps.Start(ctx, group)
+		group.Go(func() error { return d.gatewayManager.Run(ctx) })
 	}
 	d.underlay.FollowRoutes(ctx, group)
 	group.Go(func() error { return daemon.RunOnSignal(ctx, d.pathsChanged, d.exemptUnreachableEntries) })
@@ -105,12 +109,13 @@ func (d *Datapath) Publish(table *flowtable.Table) {
 	if d.isClosed {
 		return
 	}
-	previous := d.publisher.setTable(table)
+	previous := d.publisher.setTable(table, d.underlay.Monitor.SetGateways)
 	if previous == nil {
 		close(d.hasTable)
 	}
 	changedPortIDs := table.ListChangedLocalPorts(previous)
 	d.updateTracking(table, changedPortIDs)
+	d.updateOutside(table)
 	if d.taps != nil && len(changedPortIDs) > 0 {
 		d.taps.RequestUpdate()
 	}

@@ -21,6 +21,16 @@ type frame struct {
 	// processFrame sets header, and tso for a TSO frame.
 	header packet.Header
 	tso    packet.TSOFrame
+	// publicPort is the source port of an outbound frame on a shared address. The policy stage sets it.
+	publicPort uint16
+	// rewrite is set only while outputOutsideFrame calls a writer, which must apply it.
+	rewrite packet.Rewrite
+}
+
+func (f *frame) applyRewrite() {
+	if f.rewrite.End != 0 {
+		f.rewrite.Apply(f.data, &f.header)
+	}
 }
 
 // getPacketSize returns the IP length of f, or of its largest segment.
@@ -69,7 +79,11 @@ func (w *worker) processFrame(f *frame) {
 	result := w.lookUpFlow(f, &f.header.Tuple)
 	if result.NextHop != flowtable.NextHopEndpoint {
 		w.handleUnforwardedFrame(f, result)
-	} else if w.admitDelivery(f, result) && w.admitToUplink(f, result) {
+	} else if !w.admitDelivery(f, result) || !w.admitToUplink(f, result) {
+		return
+	} else if result.Translation.NAT.IsSet() {
+		w.trackOutsideFrame(f, result)
+	} else {
 		w.trackFrame(f, result)
 	}
 }
@@ -105,12 +119,17 @@ func (w *worker) prefetchFlows(frames []inputFrame) {
 }
 
 // outputFrame translates a frame that passed the policy stage, and queues it for each host of its next hop.
+// Nothing else changes a forwarded frame's addresses, so a frame that is queued or held has its original ones.
 func (w *worker) outputFrame(f *frame, result *flowcache.Result) {
+	if result.Translation.NAT.IsSet() {
+		w.outputOutsideFrame(f, result)
+		return
+	}
 	outputs := result.GetOutputs()
 	if len(outputs) == 0 {
 		w.counters.addTableDrop(flowtable.DropNoDestination) // Its host has no tunnel address yet.
 	}
-	f.applyTranslation(&result.Translation)
+	packet.SetDestinationMAC(f.data, result.Translation.DestinationMAC)
 	for index := range outputs {
 		if output := &outputs[index]; output.IsLocal() {
 			w.ports.addFrame(f, result.DestinationPortID)
@@ -120,14 +139,10 @@ func (w *worker) outputFrame(f *frame, result *flowcache.Result) {
 	}
 }
 
-// applyTranslation is the only change to a forwarded frame's addresses. A frame that is queued or held has not had it.
-func (f *frame) applyTranslation(translation *flowtable.Translation) {
-	packet.SetDestinationMAC(f.data, translation.DestinationMAC)
-}
-
 // flushOutput sends all queued frames. It must precede the reuse of an input buffer, and the end of a batch.
 func (w *worker) flushOutput() {
 	w.trackJoinedSegments()
 	w.ports.flush()
+	w.gateway.device.flush()
 	w.tunnel.flush()
 }

@@ -34,6 +34,13 @@ func (t *geneveTunnel) getPath(f *frame, remote netio.Address) *pathmtu.Path {
 
 // probeSender probes the host from which a rejected frame claims to come, if the table agrees. The reply shows which device it uses.
 func (t *geneveTunnel) probeSender(source netio.Address, tunnel packet.TunnelHeader, data []byte) {
+	if flowtable.IsOutsideID(tunnel.SourcePortID) {
+		gateways := t.worker.state.outside.gateways
+		if index := slices.IndexFunc(gateways, func(gateway netio.Address) bool { return gateway.IP == source.IP }); index >= 0 {
+			t.worker.datapath.underlay.ProbePeer(gateways[index])
+		}
+		return
+	}
 	var header packet.Header
 	if header.Parse(data) != nil {
 		return

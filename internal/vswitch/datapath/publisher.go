@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/gateway"
 	"norvale.example/fabric/internal/vswitch/tap"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -14,6 +16,9 @@ type forwardingState struct {
 	taps  map[uint64]*tap.Port
 	// limiters has the local ports that have a bit or packet limit.
 	limiters map[uint64]portLimiters
+	outside  outsideState
+	// attachment is nil except on a gateway.
+	attachment *gateway.Attachment
 }
 
 type snapshot struct {
@@ -45,8 +50,11 @@ func (p *publisher) isCurrent(s *snapshot) bool { return p.current.Load() == s }
 
 func (s *snapshot) release() { s.readers.RUnlock() }
 
-func (p *publisher) setTable(table *flowtable.Table) (previous *flowtable.Table) {
+// setTable calls setGateways first, so that no batch of table sends to a gateway that table lacks.
+func (p *publisher) setTable(table *flowtable.Table, setGateways func([]netio.Address)) (previous *flowtable.Table) {
 	return p.replace(func(state *forwardingState) {
+		state.outside = newOutsideState(table, &state.outside)
+		setGateways(state.outside.gateways)
 		state.limiters = updateLimiters(state.limiters, state.table, table)
 		state.table = table
 	}).table
@@ -54,6 +62,10 @@ func (p *publisher) setTable(table *flowtable.Table) (previous *flowtable.Table)
 
 func (p *publisher) setTAPs(taps map[uint64]*tap.Port) {
 	p.replace(func(state *forwardingState) { state.taps = taps })
+}
+
+func (p *publisher) setAttachment(attachment *gateway.Attachment) {
+	p.replace(func(state *forwardingState) { state.attachment = attachment })
 }
 
 // replace returns the previous state once no batch uses it.

@@ -129,6 +129,9 @@ func findSourceEndpoint(table *flowtable.Table, input *inputFrame) (endpoint flo
 	if !input.origin.IsTunnel {
 		return table.GetLocalEndpoint(input.origin.SourcePortID)
 	}
+	if flowtable.IsOutsideID(input.origin.SourcePortID) {
+		return table.FindInboundEndpoint(input.origin.DestinationPortID, input.origin.SourcePortID)
+	}
 	var header packet.Header
 	if header.Parse(input.data) != nil {
 		return endpoint, false

@@ -113,6 +113,9 @@ func (d *Datapath) GetStatistics() Statistics {
 	var totals counterValues
 	totals[dropSocketQueue], totals[dropQdisc] = d.countSocketDrops(), d.underlay.CountQdiscDrops()
 	totals[unansweredProbes] = d.underlay.Prober.CountUnansweredProbes()
+	if d.gatewayManager != nil {
+		totals[dropGatewayQueue] = d.gatewayManager.CountQueueDrops()
+	}
 	d.addTrackingStatistics(&statistics, &totals)
 	for _, current := range d.workers {
 		statistics.CachedFlowCount += current.counters.addPublished(&totals)

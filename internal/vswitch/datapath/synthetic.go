@@ -62,6 +62,7 @@ func (s *syntheticPorts) readFrames(frames []inputFrame) (batch []inputFrame, ha
 func (s *syntheticPorts) addFrame(f *frame, portID uint64) {
 	s.worker.counters.add(deliveredPackets, 1)
 	s.worker.countDelivery(f, portID)
+	f.applyRewrite()
 	datagram := s.sender.Reserve(0, s.peer, syntheticHeaderSize+len(f.data))
 	binary.BigEndian.PutUint64(datagram, portID)
 	binary.BigEndian.PutUint64(datagram[8:], s.worker.state.table.Version())

@@ -62,6 +62,8 @@ type tapOutput struct {
 	pendingOrigin  flowcache.Origin
 	pendingLimiter *rateLimiter
 	pendingCount   int
+	// pendingOutside is the first segment if it comes from a gateway. It is translated last, because the others are compared with it.
+	pendingOutside frame
 	tsoHeader      [packet.VirtioHeaderSize]byte
 	// nonOffloadFrames has the frames without offloads.
 	nonOffloadFrames netio.TAPBatch
@@ -77,6 +79,9 @@ func (o *tapOutput) appendSegment(f *frame) bool {
 	}
 	o.worker.consumeRate(o.pendingLimiter, &inputFrame{data: f.data})
 	o.pendingCount++
+	if o.pendingOutside.rewrite.End != 0 {
+		f.header.Tuple = o.pendingOutside.header.Tuple
+	}
 	return true
 }
 
@@ -94,10 +99,14 @@ func (o *tapOutput) addFrame(f *frame, portID uint64) {
 	case f.origin.IsTunnel && o.coalescer.Start(f.data, &f.header):
 		o.flushNonOffloadFrames()
 		o.pendingDevice, o.pendingOrigin, o.pendingCount = device, f.origin, 1
+		if f.rewrite.End != 0 {
+			o.pendingOutside = *f
+		}
 	case f.segmentSize > 0:
 		o.flushNonOffloadFrames()
 		o.countWrite(o.writer.Write(device, o.tsoHeader[:], f.tso.PrepareOffload(&o.tsoHeader)), 1)
 	default:
+		f.applyRewrite()
 		// Copying a small frame is cheaper than a vectored write.
 		var emptyHeader [packet.VirtioHeaderSize]byte
 		o.nonOffloadFrames.Add(device, emptyHeader[:], f.data)
@@ -121,6 +130,8 @@ func (o *tapOutput) flushNonOffloadFrames() {
 
 func (o *tapOutput) flushSegments() {
 	if o.pendingDevice != nil {
+		o.pendingOutside.applyRewrite()
+		o.pendingOutside.rewrite.End = 0
 		o.countWrite(o.writer.Write(o.pendingDevice, o.coalescer.Finish()...), o.pendingCount)
 		o.pendingDevice = nil
 	}

@@ -97,12 +97,12 @@ func (w *worker) trackConnection(f *frame, result *flowcache.Result) conntrack.V
 	tracked.SourceTenantID, tracked.ICMPType = result.SourceTenantID, f.header.ICMPType
 	tracked.IsAllowed, tracked.IsReverseAllowed = result.Drop == flowtable.DropNone, result.IsReverseAllowed
 	tracked.IsToService, tracked.IsSourceLocal, tracked.IsMigrating = result.IsToService, !f.origin.IsTunnel, result.IsMigrating
-	tracked.PeerDirection = f.direction
+	tracked.PeerDirection, tracked.Block = f.direction, getPortBlock(&result.Translation.NAT)
 	if f.header.Protocol == packet.ProtocolTCP {
 		f.header.ParseTCP(f.data, &tracked.TCP)
 	}
 	verdict, isChanged := w.datapath.connections.Track(tracked, w.now, &w.changedEntry)
-	f.direction = tracked.Direction
+	f.direction, f.publicPort = tracked.Direction, tracked.PublicPort
 	if result.RecordHint != tracked.RecordHint { // A store would dirty the cache line.
 		result.RecordHint = tracked.RecordHint
 	}
@@ -141,6 +141,10 @@ func (w *worker) applyVerdict(f *frame, result *flowcache.Result, verdict conntr
 	case conntrack.OverConnectionLimit:
 		w.counters.add(dropConnectionLimit, 1)
 		daemon.SendSignal(w.datapath.pathsChanged) // Entries may have been imported since the last table.
+	case conntrack.PortsExhausted:
+		w.counters.add(dropPortsExhausted, 1)
+	case conntrack.Untranslatable:
+		w.counters.add(dropUntranslatable, 1)
 	}
 }
 
@@ -152,10 +156,15 @@ func (w *worker) evaluateICMPError(f *frame) conntrack.Verdict {
 		return conntrack.Denied
 	}
 	tuple := quoted.Reverse()
-	result := w.lookUpFlow(f, &tuple)
-	key := conntrack.NewKey(f.origin.SourcePortID, result.DestinationPortID, &tuple)
-	isICMP := quoted.Protocol == packet.ProtocolICMP
-	canBeRequest, canBeReply := !isICMP || quoted.ICMPType == packet.ICMPEchoRequest, !isICMP || quoted.ICMPType == packet.ICMPEchoReply
+	return w.evaluateQuotedPacket(f, &tuple, quoted.ICMPType)
+}
+
+// evaluateQuotedPacket takes the reversed tuple of the packet that f quotes, and that packet's ICMP type.
+func (w *worker) evaluateQuotedPacket(f *frame, tuple *packet.Tuple, icmpType uint8) conntrack.Verdict {
+	result := w.lookUpFlow(f, tuple)
+	key := conntrack.NewKey(f.origin.SourcePortID, result.DestinationPortID, tuple)
+	isICMP := tuple.Protocol == packet.ProtocolICMP
+	canBeRequest, canBeReply := !isICMP || icmpType == packet.ICMPEchoRequest, !isICMP || icmpType == packet.ICMPEchoReply
 	if canBeRequest && result.IsReverseAllowed && w.datapath.connections.Contains(key.Reverse(), w.now) ||
 		canBeReply && result.Drop == flowtable.DropNone && w.datapath.connections.Contains(key, w.now) {
 		return conntrack.AllowedAsReply
@@ -167,8 +176,12 @@ func describeFragment(f *frame, result *flowcache.Result) fragment.Fragment {
 	return fragment.Fragment{Origin: &f.origin, TenantID: result.SourceTenantID, Header: &f.header, Frame: f.data}
 }
 
+func newFirstFragment(f *frame, verdict conntrack.Verdict) fragment.First {
+	return fragment.First{Transport: f.header.Transport, Verdict: verdict}
+}
+
 func (w *worker) trackFirstFragment(f *frame, result *flowcache.Result) {
-	first := fragment.First{Transport: f.header.Transport, Verdict: w.trackConnection(f, result)}
+	first := newFirstFragment(f, w.trackConnection(f, result))
 	if f.header.Protocol == packet.ProtocolTCP {
 		first.SequenceBase = w.trackedPacket.TCP.GetEnd() - uint32(f.header.End-f.header.TransportOffset)
 	}
@@ -189,7 +202,7 @@ func (w *worker) trackLaterFragment(f *frame, result *flowcache.Result) {
 	result = w.lookUpFlow(f, &f.header.Tuple)
 	verdict := first.Verdict
 	switch {
-	case verdict == conntrack.OverRateLimit || verdict == conntrack.OverConnectionLimit:
+	case verdict.IsRefusal():
 	case result.Drop == flowtable.DropNone:
 		verdict = conntrack.Allowed
 	case verdict == conntrack.Allowed || !result.IsReverseAllowed:

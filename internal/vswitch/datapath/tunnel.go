@@ -7,6 +7,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/vswitch/datapath/pathmtu"
 	"norvale.example/fabric/internal/vswitch/datapath/underlay"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 var (
@@ -84,25 +85,37 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 		case !packet.DecapsulateECN(payload, w.receiver.GetTOS()):
 			w.counters.add(dropCongestion, 1)
 		default:
+			origin := flowcache.Origin{
+				SourcePortID: header.SourcePortID, DestinationPortID: header.DestinationPortID, TunnelSource: source.IP, IsTunnel: true,
+				IsTunnelPortUnprivileged: !underlay.IsPrivilegedPort(source.Port),
+			}
+			if flowtable.IsOutsideID(header.DestinationPortID) {
+				w.gateway.handleHostFrame(&origin, payload)
+				continue
+			}
 			if w.datapath.underlay.IsSwitchPort(source.Port) {
 				w.observer.NoteReceived(source.IP, w.timer.now)
 			}
-			frames = append(frames, inputFrame{data: payload, direction: header.Direction, origin: flowcache.Origin{
-				SourcePortID: header.SourcePortID, DestinationPortID: header.DestinationPortID, TunnelSource: source.IP, IsTunnel: true,
-				IsTunnelPortUnprivileged: !underlay.IsPrivilegedPort(source.Port),
-			}})
+			frames = append(frames, inputFrame{data: payload, direction: header.Direction, origin: origin})
 		}
 	}
 	return frames, hasMore
 }
 
+func (t *geneveTunnel) findPathMTU(f *frame, remote netio.Address) (unmeasured *pathmtu.Path, mtu int) {
+	path, mtu := t.getPath(f, remote), t.worker.datapath.underlay.GetMTU()
+	if path == nil {
+		return nil, mtu - t.getOverhead()
+	}
+	if !path.IsMeasured() { // It precedes GetMTU, because the measurement may end in between.
+		unmeasured = path
+	}
+	return unmeasured, min(mtu, path.GetMTU()) - t.getOverhead()
+}
+
 func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flowcache.Output) {
 	w, remote := t.worker, output.Remote
-	path, mtu := t.getPath(f, remote), w.datapath.underlay.GetMTU()-t.getOverhead()
-	isEarly := path != nil && !path.IsMeasured() // It precedes GetMTU, because the measurement may end in between.
-	if path != nil {
-		mtu = min(mtu, path.GetMTU()-t.getOverhead())
-	}
+	unmeasured, mtu := t.findPathMTU(f, remote)
 	// RemoteMTU may be outdated, and a guest would cache a refusal for minutes.
 	if output.RemoteMTU != 0 && !f.header.DontFragment {
 		mtu = min(mtu, max(int(output.RemoteMTU), underlay.MinMTU-t.getOverhead()))
@@ -111,15 +124,19 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flow
 		w.refuseOversized(f, mtu)
 		return
 	}
-	if isEarly && f.header.DontFragment {
-		w.recordEarlyFrame(f, path)
+	if unmeasured != nil && f.header.DontFragment {
+		w.recordEarlyFrame(f, unmeasured)
 	}
-	header := packet.TunnelHeader{
-		SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, ClusterTag: w.datapath.clusterTag,
-		Direction: f.direction,
-	}
+	f.applyRewrite()
 	w.observer.NoteSent(remote, w.timer.now)
-	route := w.uplink.SelectRoute(remote, result.Hash, t.selectOuterTOS(f), len(f.data), w.timer.now)
+	header := packet.TunnelHeader{SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, Direction: f.direction}
+	t.sendFrame(f, header, remote, result.Hash, mtu)
+}
+
+func (t *geneveTunnel) sendFrame(f *frame, header packet.TunnelHeader, remote netio.Address, flowHash uint32, mtu int) {
+	w := t.worker
+	header.ClusterTag = w.datapath.clusterTag
+	route := w.uplink.SelectRoute(remote, flowHash, t.selectOuterTOS(f), len(f.data), w.timer.now)
 	reserve := func(length int) []byte {
 		w.counters.add(tunneledPackets, 1)
 		if !w.uplink.HasCapacity(route, packet.TunnelHeaderSize+length) {

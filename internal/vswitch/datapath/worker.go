@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
@@ -14,6 +15,7 @@ import (
 const (
 	tunnelToken    = math.MaxUint64
 	syntheticToken = math.MaxUint64 - 1
+	gatewayToken   = math.MaxUint64 - 2
 )
 
 // minWakeInterval bounds the rate of wake-ups for frames that a port limit delays.
@@ -32,6 +34,7 @@ type worker struct {
 	ports     portWriter
 	synthetic frameReader
 	tapOutput tapOutput
+	gateway   gatewayForwarder
 	cache     *flowcache.Cache
 	counters  counters
 	observer  *liveness.Observer
@@ -52,6 +55,9 @@ type worker struct {
 	// A frame that is passed to an interface escapes, so these two are reused.
 	currentFrame, replyFrame frame
 
+	// isBatchAwaited is set by a gateway's watchdog, and cleared by the next batch.
+	isBatchAwaited atomic.Bool
+
 	// state is valid during a batch.
 	state *snapshot
 }
@@ -71,6 +77,7 @@ func newWorker(d *Datapath, poller *netio.Poller, tunnelSocket *netio.Socket) (w
 	w.earlyFrames = make(map[earlyFrameKey]*earlyFrame)
 	w.tunnel = newGeneveTunnel(w, tunnelSocket)
 	w.tapOutput.worker = w
+	w.gateway.worker, w.gateway.device = w, gatewayDevice{worker: w, queueIndex: len(d.workers)}
 	w.ports = &w.tapOutput
 	if len(d.syntheticSockets) > 0 {
 		ports := newSyntheticPorts(w)
@@ -110,6 +117,8 @@ func (w *worker) processBatch(tokens []uint64) (hasMore bool) {
 			hasMore = w.drainSocket(w.tunnel, w.tunnelSocket) || hasMore
 		case syntheticToken:
 			hasMore = w.drainSocket(w.synthetic, w.datapath.syntheticSockets[0]) || hasMore
+		case gatewayToken:
+			hasMore = w.gateway.device.readPackets() || hasMore
 		default:
 			w.markDeviceReadable(token)
 		}
@@ -123,6 +132,9 @@ func (w *worker) processBatch(tokens []uint64) (hasMore bool) {
 	w.state.release()
 	w.state = nil
 	w.pruneSources()
+	if w.isBatchAwaited.Load() {
+		w.isBatchAwaited.Store(false)
+	}
 	return hasMore || w.scheduler.HasReadyPort()
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -45,12 +46,12 @@ func TestForwardingDoesNotAllocate(t *testing.T) {
 
 func TestPublishWaitsOnlyForEarlierBatches(t *testing.T) {
 	var p publisher
-	p.setTable(flowtable.NewTable(1))
+	p.setTable(flowtable.NewTable(1), func([]netio.Address) {})
 	earlier, next := p.acquire(), flowtable.NewTable(1)
 	isReleased := false
 	observed := make(chan bool)
 	go func() {
-		p.setTable(next)
+		p.setTable(next, func([]netio.Address) {})
 		observed <- isReleased
 	}()
 	testutil.WaitUntil(t, "the table is stored", func() bool { return p.current.Load().table == next })

@@ -29,6 +29,8 @@ type device struct {
 	index  int
 	// pools has the routes that the device had at the last update.
 	pools []netip.Prefix
+	// dropCount is the kernel's count at the last takeDropCount.
+	dropCount uint64
 }
 
 // openDevice returns a device that is down.
@@ -107,6 +109,17 @@ func (d *device) withdraw() error {
 		return err
 	}
 	return netlink.LinkSetDown(link)
+}
+
+// takeDropCount returns the number of packets that the kernel has dropped at the queues since the last call.
+func (d *device) takeDropCount() uint64 {
+	link, err := d.findLink()
+	if err != nil || link.Attrs().Statistics == nil {
+		return 0
+	}
+	previous := d.dropCount
+	d.dropCount = link.Attrs().Statistics.TxDropped
+	return d.dropCount - previous
 }
 
 var errDeviceLost = fmt.Errorf("device %q was deleted or renamed", DeviceName)

@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go4.org/netipx"
@@ -60,7 +61,7 @@ type Config struct {
 	// CheckWorkers reports whether every worker has run since its last true result.
 	CheckWorkers func() bool
 	// CheckUnderlay reports whether the underlay has been seen to work since its last call.
-	CheckUnderlay func() bool
+	CheckUnderlay func(context.Context) bool
 	Logger        *slog.Logger
 }
 
@@ -69,6 +70,8 @@ type Manager struct {
 	config Config
 	// changed is raised after each change of the role, the pools, the switch's health, or the host's devices and routes.
 	changed chan struct{}
+	// queueDropCount is updated at least once a second.
+	queueDropCount atomic.Uint64
 
 	mutex     sync.Mutex
 	isGateway bool
@@ -101,6 +104,9 @@ func (m *Manager) Check() (isGateway bool, err error) {
 	}
 	return true, errors.Join(m.healthError, m.hostError)
 }
+
+// CountQueueDrops returns the number of packets that the kernel has dropped because a queue of the device was full.
+func (m *Manager) CountQueueDrops() uint64 { return m.queueDropCount.Load() }
 
 // Run follows SetRole until ctx ends. It costs nothing while the host is no gateway.
 func (m *Manager) Run(ctx context.Context) error {
@@ -142,6 +148,9 @@ func (m *Manager) runGateway(ctx context.Context) {
 		err := host.update(pools, isHealthy)
 		m.config.SetServing(isHealthy && err == nil)
 		m.setError(&m.hostError, err)
+		if host.device != nil {
+			m.queueDropCount.Add(host.device.takeDropCount())
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -163,7 +172,7 @@ func (m *Manager) watchHealth(ctx context.Context) {
 		if err == nil && m.config.CheckWorkers() {
 			ranAt, err = time.Now(), watchdog.sendHeartbeat()
 		}
-		if m.config.CheckUnderlay() {
+		if m.config.CheckUnderlay(ctx) {
 			connectedAt = time.Now()
 		}
 		switch {

@@ -1,6 +1,9 @@
 package flowtable
 
-import "net/netip"
+import (
+	"net/netip"
+	"slices"
+)
 
 // A NAT is the public side of a flow between a port and the outside. It is zero for any other flow.
 type NAT struct {
@@ -60,6 +63,38 @@ func (t *Table) newSharedNAT(endpoint *Endpoint, block *PortBlock) (outsideID ui
 func (t *Table) GetOutsideID(endpoint *Endpoint, privateIP netip.Addr) uint64 {
 	outsideID, _ := t.selectNAT(endpoint, privateIP)
 	return outsideID
+}
+
+// FindInboundEndpoint returns the local endpoint portID if it has the public address outsideID. It does not allocate.
+func (t *Table) FindInboundEndpoint(portID, outsideID uint64) (Endpoint, bool) {
+	endpoint, _ := t.GetLocalEndpoint(portID)
+	nat := t.findNAT(&endpoint, outsideID)
+	return endpoint, nat.IsSet()
+}
+
+// SampleTargetHosts returns the tunnel addresses of up to count other hosts in the first mappings of a gateway's table.
+func (t *Table) SampleTargetHosts(count int) (addresses []netip.AddrPort) {
+	const maxEntryCount = 256
+	set, entryCount := t.GetSegment(GatewayTableID), 0
+	if set == nil {
+		return nil
+	}
+	for entry := range set.All() {
+		if entry.Key().Kind != KindMapping {
+			continue
+		}
+		view := entry.decodeMappingView()
+		for target := range view.Targets {
+			host := target.Bindings[0]
+			if host.HostID != t.hostID && host.TunnelAddress.IsValid() && len(addresses) < count && !slices.Contains(addresses, host.TunnelAddress) {
+				addresses = append(addresses, host.TunnelAddress)
+			}
+		}
+		if entryCount++; entryCount == maxEntryCount || len(addresses) == count {
+			break
+		}
+	}
+	return addresses
 }
 
 // resolveOutbound makes the outside the next hop of a flow that has no other. It requires decision.Source.

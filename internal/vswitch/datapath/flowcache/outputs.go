@@ -19,11 +19,13 @@ type Output struct {
 // IsLocal reports whether the frame is delivered on this host. Otherwise it is tunneled.
 func (o *Output) IsLocal() bool { return o.Remote == netio.Address{} }
 
-// GetOutputs is empty if the destination has no reachable binding.
+// GetOutputs is empty if the destination has no reachable binding, or is outside: liveness selects a gateway for each frame.
 func (r *Result) GetOutputs() []Output { return r.outputs[:r.outputCount] }
 
 // IsTunneled reports whether any output is to another host.
-func (r *Result) IsTunneled() bool { return r.outputs != [maxOutputCount]Output{} }
+func (r *Result) IsTunneled() bool {
+	return r.outputs != [maxOutputCount]Output{} || flowtable.IsOutsideID(r.DestinationPortID)
+}
 
 // IsOnlyTunneled reports whether the only output is to one other host.
 func (r *Result) IsOnlyTunneled() bool { return r.outputCount == 1 && r.IsTunneled() }

@@ -1,6 +1,7 @@
 package flowcache
 
 import (
+	"cmp"
 	"net/netip"
 
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
@@ -62,7 +63,7 @@ func decide(table *flowtable.Table, key *Key) (Result, flowtable.Dependencies) {
 	}
 	source, destination := &decision.Source, &decision.Destination
 	result.DestinationPortID, result.Translation = destination.ID, decision.Translation
-	result.SourceTenantID = table.GetTenantID(source.NetworkID)
+	result.SourceTenantID = table.GetTenantID(cmp.Or(source.NetworkID, destination.NetworkID)) // Outside traffic is charged to its port.
 	result.IsToService = decision.Ingress.HasPortRange
 	result.IsMigrating = source.BindingCount > 1 || destination.BindingCount > 1
 	result.setOutputs(table.HostID(), &key.Origin, destination)

@@ -17,6 +17,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/fairshare"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 const (
@@ -100,6 +101,10 @@ func (t *Tracker) updateDatagram(added Fragment, now conntrack.Seconds, update f
 	}
 	header := added.Header
 	key := datagramKey{header.FragmentID, header.Protocol, header.SourceIP, header.DestinationIP, *added.Origin}
+	if flowtable.IsOutsideID(key.origin.SourcePortID) {
+		// Each fragment may pass another gateway. The id stands for the destination, which only a first fragment has in its private form.
+		key.origin.TunnelSource, key.destinationIP = [4]byte{}, packet.Address{}
+	}
 	index, previousSize := len(owner.Value)-1, 0
 	for index >= 0 && owner.Value[index].key != key {
 		index--

@@ -103,16 +103,33 @@ func (m *Monitor) SetGateways(addresses []netio.Address) {
 	m.updateLiveGateways()
 }
 
-// GetLiveGateways returns the gateways that forward, in the order of SetGateways, or all gateways if none does.
+// GetLiveGateways returns the gateways that forward, in the order of SetGateways. If none does, it returns those that answer, or else all.
 // It takes no lock. The caller must not modify the result.
 func (m *Monitor) GetLiveGateways() []netio.Address { return *m.liveGateways.Load() }
 
-func (m *Monitor) updateLiveGateways() {
-	hasLiveGateway := slices.ContainsFunc(m.gateways, (*peer).isLiveGateway)
-	var addresses []netio.Address
+// CountGateways returns the number of gateways, and of those that did not forward at their last check.
+func (m *Monitor) CountGateways() (gatewayCount, failedCount int) {
+	m.mutex.Lock()
+	defer m.unlock()
 	for _, gateway := range m.gateways {
-		if gateway.isLiveGateway() || !hasLiveGateway {
-			addresses = append(addresses, gateway.address)
+		if !gateway.isLiveGateway() {
+			failedCount++
+		}
+	}
+	return len(m.gateways), failedCount
+}
+
+func (m *Monitor) updateLiveGateways() {
+	var addresses []netio.Address
+	isAnswering := func(p *peer) bool { return p.failedCheckCount == 0 }
+	for _, isUsable := range []func(*peer) bool{(*peer).isLiveGateway, isAnswering, func(*peer) bool { return true }} {
+		for _, gateway := range m.gateways {
+			if isUsable(gateway) {
+				addresses = append(addresses, gateway.address)
+			}
+		}
+		if len(addresses) > 0 {
+			break
 		}
 	}
 	if !slices.Equal(addresses, m.GetLiveGateways()) {

@@ -60,6 +60,15 @@ func (c *Coalescer) Finish() [][]byte {
 	return c.buffers
 }
 
+// FinishPacket is Finish for a TUN device, which takes no Ethernet header.
+func (c *Coalescer) FinishPacket() [][]byte {
+	if c.Finish(); c.getSegmentCount() > 1 {
+		encodeTSOHeader(&c.virtioHeader, c.first.transportOffset-EthernetHeaderSize, c.first.payloadOffset-EthernetHeaderSize, c.first.segmentSize)
+	}
+	c.buffers[1] = c.buffers[1][EthernetHeaderSize:]
+	return c.buffers
+}
+
 func (c *Coalescer) getSegmentCount() int {
 	return len(c.buffers) - 1
 }

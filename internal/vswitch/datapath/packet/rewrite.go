@@ -14,10 +14,11 @@ const (
 	tcpOptionMSS         = 2
 )
 
-// A Rewrite is the address translation of one packet. Its zero value changes nothing.
+// A Rewrite is the address translation of one packet. Apply requires an End.
 type Rewrite struct {
-	End     End
-	Address [4]byte
+	End            End
+	DestinationMAC [6]byte
+	Address        [4]byte
 	// If HasPort, Port replaces the transport port of End, or the identifier of an ICMP echo.
 	HasPort bool
 	Port    uint16
@@ -28,6 +29,7 @@ type Rewrite struct {
 // Apply changes frame, which header describes. In an ICMP error it changes the opposite end of the quoted packet too, and the port only there.
 // Checksums are updated incrementally (RFC 1624), so a wrong one stays wrong and a first fragment needs no other.
 func (r *Rewrite) Apply(frame []byte, header *Header) {
+	SetDestinationMAC(frame, r.DestinationMAC)
 	ip := frame[EthernetHeaderSize:header.End]
 	transport := frame[header.TransportOffset:header.End]
 	addressChange := replaceAddress(ip, r.End, r.Address)

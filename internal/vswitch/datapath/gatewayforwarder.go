@@ -1,0 +1,195 @@
+package datapath
+
+import (
+	"cmp"
+
+	"golang.org/x/time/rate"
+
+	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/datapath/underlay"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// maxErrorRate bounds the ICMP errors of one worker per second, as net.ipv4.icmp_msgs_per_sec does.
+const maxErrorRate = 1000
+
+var (
+	dropUnallocatedAddress = newDropCounter("unallocated_address")
+	dropProtectedAddress   = newDropCounter("protected_address")
+	dropGatewayDown        = newDropCounter("gateway_down")
+	dropGatewayQueue       = newDropCounter("gateway_queue")
+)
+
+// A gatewayForwarder is the part of a worker that forwards between the tunnel and the TUN device. It has no flow or connection
+// state, so every packet costs about the same, and none passes the scheduler. Both directions use Ethernet frames within the worker.
+type gatewayForwarder struct {
+	worker   *worker
+	device   gatewayDevice
+	mappings mappingCache
+	// errorLimiter is nil until the first error.
+	errorLimiter        *rate.Limiter
+	current, errorFrame frame
+}
+
+// handleHostFrame takes a tunnel packet for the outside. data must stay valid until the next flush.
+func (g *gatewayForwarder) handleHostFrame(origin *flowcache.Origin, data []byte) {
+	w, f := g.worker, &g.current
+	w.poller.CountBytes(len(data))
+	if w.state.attachment == nil {
+		w.counters.add(dropGatewayDown, 1)
+		return
+	}
+	if f.data, f.segmentSize = data, 0; f.header.Parse(data) != nil {
+		w.counters.add(dropMalformedFrame, 1)
+		return
+	}
+	mark, publicIP := packet.GetGatewayMark(data), f.header.SourceIP
+	if mark.Stage == packet.StageLocated {
+		publicIP = f.header.DestinationIP
+	}
+	mapping, reason := g.mappings.findSender(w.state.table, publicIP, mark.BlockPort, origin.SourcePortID), flowtable.DropStaleTunnel
+	if mapping != nil {
+		reason = mapping.checkSender(origin)
+	}
+	if reason != flowtable.DropNone {
+		w.counters.addTableDrop(reason)
+		return
+	}
+	if !w.datapath.hasUnderlayContact.Load() {
+		w.datapath.hasUnderlayContact.Store(true)
+	}
+	isShared := flowtable.IsSharedID(mapping.outsideID)
+	switch {
+	case mark.Stage == packet.StageLocated && isShared && f.header.IsFragment():
+		if w.checkUplink() {
+			g.sendToTarget(f, g.mappings.find(w.state.table, publicIP, mark.DestinationPort), packet.GatewayMark{})
+		}
+	case mark.Stage != 0 || isShared && f.header.FragmentOffset == 0 && !mapping.containsPort(getPublicPort(f, packet.SourceEnd)):
+		w.counters.addTableDrop(flowtable.DropSpoofedSource)
+	default:
+		g.routeFrame(f, true)
+	}
+}
+
+// getPublicPort returns the port of an end of f. That of an ICMP error is in the quoted packet, at the opposite end.
+func getPublicPort(f *frame, end packet.End) uint16 {
+	tuple := f.header.Tuple
+	if f.header.IsICMPError() {
+		quoted, _ := f.header.ParseQuoted(f.data)
+		tuple = quoted.Reverse()
+	}
+	if end == packet.SourceEnd {
+		return tuple.SourcePort
+	}
+	return tuple.DestinationPort
+}
+
+// routeFrame sends on a frame from a public address. One for another public address takes the path of a packet from the outside.
+func (g *gatewayForwarder) routeFrame(f *frame, canJoin bool) {
+	w, destination := g.worker, f.header.DestinationIP.ToAddr()
+	switch {
+	case w.state.outside.isInPool(destination):
+		if w.checkUplink() {
+			g.forwardInbound(f)
+		}
+	case w.state.attachment.Protected.Contains(destination):
+		w.counters.add(dropProtectedAddress, 1)
+	default:
+		g.device.addFrame(f, canJoin)
+	}
+}
+
+// handleOutsideFrame takes a frame of the TUN device.
+func (g *gatewayForwarder) handleOutsideFrame(data []byte, segmentSize int) {
+	w, f := g.worker, &g.current
+	f.data, f.segmentSize = data, segmentSize
+	isValid := f.header.Parse(data) == nil
+	if isValid && segmentSize > 0 {
+		f.tso, isValid = packet.NewTSOFrame(data, &f.header, segmentSize)
+	}
+	switch {
+	case !isValid:
+		w.counters.add(dropMalformedFrame, 1)
+	case w.state.outside.isInPool(f.header.SourceIP.ToAddr()):
+		w.counters.addTableDrop(flowtable.DropSpoofedSource) // Traffic between public addresses never leaves a gateway.
+	default:
+		g.forwardInbound(f)
+	}
+}
+
+func (g *gatewayForwarder) forwardInbound(f *frame) {
+	table := g.worker.state.table
+	if !f.header.IsFragment() {
+		g.sendToTarget(f, g.mappings.find(table, f.header.DestinationIP, getPublicPort(f, packet.DestinationEnd)), packet.GatewayMark{})
+	} else if mapping := g.mappings.findForFragment(table, &f.header); mapping != nil && flowtable.IsSharedID(mapping.outsideID) {
+		g.sendToTarget(f, mapping, packet.GatewayMark{Stage: packet.StageUnlocated})
+	} else {
+		g.sendToTarget(f, mapping, packet.GatewayMark{})
+	}
+}
+
+// sendToTarget tunnels f to the hosts of mapping, which may be nil.
+func (g *gatewayForwarder) sendToTarget(f *frame, mapping *gatewayMapping, mark packet.GatewayMark) {
+	w := g.worker
+	if mapping == nil {
+		w.counters.add(dropUnallocatedAddress, 1)
+		return
+	}
+	hosts := mapping.hosts[:mapping.hostCount]
+	if len(hosts) == 0 {
+		w.counters.addTableDrop(flowtable.DropNoDestination)
+		return
+	}
+	if mark.Stage == packet.StageUnlocated {
+		hosts = hosts[:1]
+	}
+	mtu := g.getMTU(f, hosts)
+	if f.header.DontFragment && f.getPacketSize() > mtu {
+		g.refuseOversized(f, mtu)
+		return
+	}
+	packet.SetIPv4EthernetHeader(f.data, flowtable.GatewayMAC, mark.Encode())
+	header := packet.TunnelHeader{SourcePortID: mapping.outsideID, DestinationPortID: mapping.portID}
+	// The fragments of a datagram stay in order.
+	flowHash := f.header.SourceIP.Low<<32 ^ f.header.DestinationIP.Low
+	if !f.header.IsFragment() {
+		flowHash += uint64(f.header.SourcePort)<<16 | uint64(f.header.DestinationPort)
+	}
+	for index := range hosts {
+		w.tunnel.sendFrame(f, header, hosts[index].Remote, uint32(mixBits(flowHash)), mtu)
+	}
+}
+
+// getMTU measures only the paths that carry large packets, because a gateway may have every host as a peer.
+func (g *gatewayForwarder) getMTU(f *frame, hosts []mappingHost) int {
+	w := g.worker
+	minMTU := underlay.MinMTU - w.tunnel.getOverhead()
+	if f.getPacketSize() <= minMTU {
+		return minMTU
+	}
+	mtu := w.datapath.GetGuestMTU()
+	for index := range hosts {
+		_, pathMTU := w.tunnel.findPathMTU(f, hosts[index].Remote)
+		mtu = min(mtu, pathMTU, cmp.Or(int(hosts[index].RemoteMTU), mtu))
+	}
+	return max(mtu, minMTU)
+}
+
+// refuseOversized drops f, and tells its sender the MTU. The error comes from the public address, because the gateway's own may be private.
+func (g *gatewayForwarder) refuseOversized(f *frame, mtu int) {
+	w := g.worker
+	w.counters.add(dropExceedsMTU, 1)
+	if g.errorLimiter == nil {
+		g.errorLimiter = rate.NewLimiter(maxErrorRate, maxErrorRate/10)
+	}
+	if f.header.IsICMPError() || f.header.FragmentOffset > 0 || !g.errorLimiter.Allow() { // RFC 1122, section 3.2.2.
+		return
+	}
+	addresses := packet.Addresses{SourceIP: f.header.DestinationIP.As4(), DestinationIP: f.header.SourceIP.As4()}
+	reply := &g.errorFrame
+	reply.data = addresses.AppendFragmentationNeeded(reply.data[:0], f.data, &f.header, mtu)
+	_ = reply.header.Parse(reply.data) // It has just been built.
+	w.counters.add(localReplies, 1)
+	g.routeFrame(reply, false)
+}
