@@ -147,7 +147,11 @@ func TestGatewayMustBeServingAndReachableInBothDirections(t *testing.T) {
 
 		network.update(func() { gateways[2].isBlocked = true })
 		host.sendTraffic(gateways[2], false, time.Second)
-		require.Equal(t, addresses, host.GetLiveGateways(), "without a live gateway, all are used")
+		require.Equal(t, addresses[:1], host.GetLiveGateways(), "without a live gateway, those that answer are used")
+
+		network.update(func() { gateways[0].isBlocked = true })
+		host.sendTraffic(gateways[0], false, 2*time.Second)
+		require.Equal(t, addresses, host.GetLiveGateways(), "if none answers, all are used")
 	})
 }
 
