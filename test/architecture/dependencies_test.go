@@ -21,7 +21,8 @@ const (
 	intentPath     = "./internal/controller/intent"
 	intentPackages = intentPath + " " + intentPath + "/collection " + intentPath + "/hashchain " + intentPath + "/span " +
 		intentPath + "/syntax " + intentPath + "/record " + intentPath + "/history " + intentPath + "/idempotency"
-	deterministicPackages = intentPackages + " ./internal/controller/compiler ./internal/controller/updatelog ./internal/wire/flowtable"
+	deterministicPackages = intentPackages + " ./internal/controller/compiler ./internal/controller/updatelog ./internal/wire/flowtable" +
+		" ./internal/wire/packed"
 )
 
 // listField returns the elements of a list field of `go list`, without modulePrefix.
@@ -77,7 +78,7 @@ func TestImportRules(t *testing.T) {
 
 func TestSubpackagesOfIntentImportOnlyLowerOnes(t *testing.T) {
 	for name, allowed := range map[string]string{
-		"collection": "", "hashchain": "", "syntax": "", "span": "collection", "record": "collection storedpb flowtable",
+		"collection": "", "hashchain": "", "syntax": "", "span": "collection", "record": "collection storedpb flowtable packed",
 		"history": "collection record storedpb", "idempotency": "collection record storedpb syntax",
 	} {
 		for _, importPath := range listField(t, "Imports", intentPath+"/"+name) {

@@ -16,7 +16,7 @@ func (s *server) listResourceRoutes(view *intent.ResourceView) []route {
 		id: "list_" + strings.ReplaceAll(view.Collection, "-", "_"), method: http.MethodGet, path: path, roles: readers,
 		summary: "List a tenant's " + strings.ReplaceAll(view.Collection, "-", " "), parameters: pageParameters,
 		handler: newJSONHandler(func(r *request) (any, error) {
-			return readPage(s, r, view.HasNetworkFilter, func(state *intent.State, page intent.Page) (any, error) {
+			return readPage(s, r, view.HasNetworkFilter, false, func(state *intent.State, page intent.Page) (any, error) {
 				return view.ListPage(state, r.actor, r.PathValue("tenant"), page)
 			})
 		}),
@@ -60,20 +60,22 @@ func readItems[Item any](
 	s *server, r *request, list func(*intent.State, intent.Actor, intent.Page) ([]Item, string, error),
 ) (client.Page[Item], error) {
 	_, isGroup := any((*Item)(nil)).(*client.Group)
-	return readPage(s, r, isGroup, func(state *intent.State, page intent.Page) (client.Page[Item], error) {
+	return readPage(s, r, isGroup, isGroup, func(state *intent.State, page intent.Page) (client.Page[Item], error) {
 		items, next, err := list(state, r.actor, page)
 		return client.Page[Item]{Items: items, Next: next, Version: state.GetVisibleVersion(r.actor)}, err
 	})
 }
 
 // readPage admits the read of a list with a network filter by the resources that it visits.
-func readPage[Page any](s *server, r *request, hasNetworkFilter bool, read func(*intent.State, intent.Page) (Page, error)) (zero Page, _ error) {
+func readPage[Page any](
+	s *server, r *request, hasNetworkFilter, readsWholeTenant bool, read func(*intent.State, intent.Page) (Page, error),
+) (zero Page, _ error) {
 	limit, err := r.getLimit(maxPageSize)
 	if err != nil {
 		return zero, err
 	}
 	page, scanLimit := intent.Page{After: r.getString(afterNameParameter), Limit: limit, Network: r.getString(networkParameter)}, 0
-	if hasNetworkFilter && page.Network != "" {
+	if readsWholeTenant || hasNetworkFilter && page.Network != "" {
 		scanLimit = math.MaxInt
 	} else if hasNetworkFilter {
 		scanLimit = limit

@@ -5,26 +5,22 @@ import (
 	"math"
 	"net/netip"
 
-	"github.com/tidwall/btree"
-
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/wire/packed"
 )
 
 // An addressSet holds IPv4 or MAC addresses as maximal ranges, so that finding a free address takes
 // logarithmic time. It never holds 0.
 type addressSet struct {
-	ranges btree.Map[uint64, uint64] // First address to last address, inclusive.
+	ranges packed.NumberMap // First address to last address, inclusive.
 	// duplicateCounts counts the uses of an address beyond the first. It is nil outside a transaction.
 	duplicateCounts map[uint64]int32
 }
 
 // findRange returns the last range that starts at or before address, or zeros, and whether it contains address.
 func (a *addressSet) findRange(address uint64) (first, last uint64, found bool) {
-	a.ranges.Descend(address, func(rangeFirst, rangeLast uint64) bool {
-		first, last, found = rangeFirst, rangeLast, address <= rangeLast
-		return false
-	})
-	return first, last, found
+	first, last, found = a.ranges.GetFloor(address)
+	return first, last, found && address <= last
 }
 
 // findFree returns the lowest address that is at least minimum and not in the set.
@@ -45,7 +41,8 @@ func (a *addressSet) add(address uint64) {
 	if precedingLast != 0 && precedingLast == address-1 {
 		first = precedingFirst
 	}
-	if followingLast, found := a.ranges.Delete(address + 1); found {
+	if followingLast, found := a.ranges.Get(address + 1); found {
+		a.ranges.Delete(address + 1)
 		last = followingLast
 	}
 	a.ranges.Set(first, last)

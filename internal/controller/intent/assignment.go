@@ -230,7 +230,7 @@ func (t *transaction) addNamedAddresses(operation *apitypes.Operation, createdPo
 
 func (s *State) findNamedPort(operation *apitypes.Operation) *Port {
 	if tenant, exists := s.tenantsByName.Get(operation.Tenant); exists {
-		return collection.GetValue(&tenant.ports, operation.Name)
+		return tenant.ports.Find(operation.Name)
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/syntax"
-	"norvale.example/fabric/internal/testutil"
 )
 
 // newLargestRegrouping gives port p1 syntax.MaxGroupCount groups.
@@ -47,18 +46,12 @@ func TestTransactionBeyondTheBudgetMustBeTheFirstOfItsTenant(t *testing.T) {
 	}
 }
 
-func TestOutdatedPreparationKeepsGroupIndexingOffTheApplier(t *testing.T) {
-	indexesGroupsOnApplier := func(isOutdated bool) bool {
-		f := newLargePortFixture(t)
-		command := f.prepareCommand(`type: port_delete, tenant: acme, name: p1`)
-		if isOutdated {
-			f.commit(denyAll)
-		}
+// A transaction without a valid preparation runs on the applier, where an index of groups made it take seconds.
+func TestDeletionOfAPortDoesNoWorkForItsGroups(t *testing.T) {
+	measureDeletion := func(f *fixture) Work {
 		before := f.GetWork()
-		_, err := f.Apply(command)
-		require.NoError(t, err)
-		return f.GetWork()-before > syntax.MaxGroupCount*workPerSortedItem
+		f.commit(`type: port_delete, tenant: acme, name: p1`)
+		return f.GetWork() - before
 	}
-	require.False(t, indexesGroupsOnApplier(false))
-	testutil.ExpectKnownBug(t, "port-deletions-block-all-replicas", !indexesGroupsOnApplier(true))
+	require.Equal(t, measureDeletion(newFixture(t)), measureDeletion(newLargePortFixture(t)))
 }

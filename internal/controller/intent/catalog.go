@@ -1,6 +1,10 @@
 package intent
 
-import "github.com/tidwall/btree"
+import (
+	"github.com/tidwall/btree"
+
+	"norvale.example/fabric/internal/controller/intent/record"
+)
 
 // recordKinds lists each kind after the kinds that its records refer to.
 var recordKinds = []kindDescriptor{hostKind, tenantKind, networkKind, portKind, ruleKind, peeringKind, tokenKind}
@@ -21,12 +25,12 @@ type sharedTables struct {
 
 // tenantTables holds the records of one tenant, by name.
 type tenantTables struct {
-	ports  btree.Map[string, *Port]
-	rules  btree.Map[string, *Rule]
-	tokens btree.Map[string, *Token]
+	ports  record.Table[Port]
+	rules  record.Table[Rule]
+	tokens record.Table[Token]
 }
 
-// networkTables holds the records of one network, by id.
+// networkTables selects the records of one network from the tables of its tenant, by id.
 type networkTables struct {
-	ports btree.Map[uint64, *Port]
+	ports record.NameIndex[Port]
 }

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -58,9 +59,13 @@ func dumpTable[Owner any, K collection.Key, V any](getTable func(*Owner) *btree.
 func (k *recordKind[R]) dumpTables(s *State) []any {
 	dump := []any{dumpTable(k.getSharedTable, s.shared), dumpTable(k.getSharedNameTable, s.shared)}
 	for _, tenant := range s.tenantsByName.Ordered.Values() {
-		dump = append(dump, dumpTable(k.getTenantTable, tenant))
+		if k.getTenantTable != nil {
+			dump = append(dump, k.getTenantTable(tenant).Values())
+		}
 		for _, network := range tenant.networks.Values() {
-			dump = append(dump, dumpTable(k.getNetworkTable, network))
+			if k.getNetworkTable != nil {
+				dump = append(dump, slices.Collect(NetworkTable[R]{k}.Iterate(s, network.ID)))
+			}
 		}
 	}
 	return dump
@@ -209,8 +214,8 @@ func requireCopiedFields(t *testing.T, original, copied reflect.Value) {
 		switch {
 		case value.Kind() == reflect.Map:
 			require.Equal(t, value.Len(), copiedValue.Len(), "no kind copies %s.%s", original.Type(), field.Name)
-		case value.Kind() == reflect.Struct && strings.HasPrefix(field.Type.Name(), "Map["):
-			require.Equal(t, value.FieldByName("count").Int(), copiedValue.FieldByName("count").Int(), "no kind copies %s.%s", original.Type(), field.Name)
+		case value.Kind() == reflect.Struct && (strings.HasPrefix(field.Type.Name(), "Map[") || field.Type.Name() == "node"):
+			require.Equal(t, fmt.Sprint(value.FieldByName("count")), fmt.Sprint(copiedValue.FieldByName("count")), "no kind copies %s.%s", original.Type(), field.Name)
 		case value.Kind() == reflect.Struct:
 			requireCopiedFields(t, value, copiedValue)
 		default:

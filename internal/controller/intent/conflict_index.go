@@ -52,7 +52,7 @@ func (s *State) removeFromConflictIndex(network *networkIndex, rule *Rule) {
 
 func (n *networkIndex) isBucketEmpty(bucket uint32) bool {
 	isEmpty := true
-	n.scanBucket(bucket, func(*Rule) bool {
+	n.scanBucketNames(bucket, func([]byte) bool {
 		isEmpty = false
 		return false
 	})
@@ -79,7 +79,7 @@ func (s *State) getOrBuildConflictIndex(network *networkIndex, bucket uint32) *c
 	index := &conflictIndex{boxes: map[uint64]*ruleBox{}}
 	var boxes []*ruleBox
 	network.scanBucket(bucket, func(other *Rule) bool {
-		s.addWork(workPerSortedItem, 1)
+		s.addWork(workPerSortedItem+workPerDecodedRecord, 1)
 		if box := s.newRuleBox(other); box != nil {
 			index.boxes[other.ID] = box
 			boxes = append(boxes, box)

@@ -1,6 +1,8 @@
 package intent
 
 import (
+	"bytes"
+	"encoding/binary"
 	"net/netip"
 	"slices"
 
@@ -16,21 +18,36 @@ type writtenRule struct {
 	operationIndex int
 }
 
-// isRuleLess orders a network's rules so that the candidates for a conflict with one rule are adjacent.
-func isRuleLess(a, b *Rule) bool {
-	if aBucket, bBucket := a.GetBucket(), b.GetBucket(); aBucket != bBucket {
-		return aBucket < bBucket
-	}
-	return a.ID < b.ID
+// A ruleKey orders a network's rules by bucket and id, so that the candidates for a conflict with one rule are adjacent.
+type ruleKey [bucketKeySize + 8]byte
+
+const bucketKeySize = 3
+
+func newRuleKey(bucket uint32, id uint64) ruleKey {
+	key := ruleKey{byte(bucket >> 16), byte(bucket >> 8), byte(bucket)}
+	binary.BigEndian.PutUint64(key[bucketKeySize:], id)
+	return key
+}
+
+// iterateRules yields the rules in the order of their keys.
+func (n *networkIndex) iterateRules(yield func(*Rule) bool) {
+	n.rules.Scan(func(_, name []byte) bool { return yield(n.tenant.rules.Find(string(name))) })
+}
+
+// scanBucketNames visits the names of the rules of one bucket, oldest first.
+func (n *networkIndex) scanBucketNames(bucket uint32, visit func(name []byte) bool) {
+	first := newRuleKey(bucket, 0)
+	n.rules.Ascend(string(first[:]), func(key, name []byte) bool { return bytes.HasPrefix(key, first[:bucketKeySize]) && visit(name) })
 }
 
 // checkRuleConflicts checks the written rules from last to first, so that a conflict between two of them
 // rejects the later operation and names the earlier rule.
 func (t *transaction) checkRuleConflicts() *Error {
 	defer t.restoreSuspendedRules()
+	isReplaced := t.listReplacedRules()
 	for _, written := range slices.Backward(t.writtenRules) {
 		rule := written.rule
-		if network := t.networksByID[rule.NetworkID]; network == nil || collection.GetValue(&network.tenant.rules, rule.Name) != rule {
+		if t.networksByID[rule.NetworkID] == nil || isReplaced[rule] {
 			continue // A later operation replaced, deleted or orphaned it.
 		}
 		if other := t.findConflictingRule(rule); other != nil {
@@ -45,7 +62,7 @@ func (t *transaction) checkRuleConflicts() *Error {
 }
 
 // findConflictingRule returns the oldest rule that conflicts with rule, or nil.
-func (t *transaction) findConflictingRule(rule *Rule) (conflicting *Rule) {
+func (t *transaction) findConflictingRule(rule *Rule) *Rule {
 	remote, canMatch := t.getRemoteMatch(rule)
 	if !canMatch {
 		return nil
@@ -56,27 +73,63 @@ func (t *transaction) findConflictingRule(rule *Rule) (conflicting *Rule) {
 		otherRemote, canMatch := t.getRemoteMatch(other)
 		return canMatch && rule.IPVersion == other.IPVersion && new(newMatchBox(other, otherRemote)).overlaps(&box)
 	}
-	scannedCount := 0
-	t.networksByID[rule.NetworkID].scanBucket(rule.GetOppositeBucket(), func(other *Rule) bool {
-		if scannedCount++; scannedCount == 1 { // Most buckets are empty.
-			box = newMatchBox(rule, remote)
-		}
-		if isConflicting(other) {
-			conflicting = other
-		}
-		return conflicting == nil && scannedCount <= maxScannedRuleCount
-	})
-	t.addWork(workPerBox, scannedCount)
-	if conflicting != nil || scannedCount <= maxScannedRuleCount {
-		return conflicting
+	oldest := t.listOldestRules(networkBucket{rule.NetworkID, rule.GetOppositeBucket()})
+	if len(oldest) == 0 { // Most buckets are empty.
+		return nil
+	}
+	box = newMatchBox(rule, remote)
+	t.addWork(workPerBox, len(oldest))
+	if index := slices.IndexFunc(oldest, isConflicting); index >= 0 {
+		return oldest[index]
+	}
+	if len(oldest) <= maxScannedRuleCount {
+		return nil
 	}
 	return t.searchConflictIndex(rule, box, isConflicting)
 }
 
-// scanBucket visits the rules of one bucket, oldest first.
+// scanBucket is scanBucketNames with the rules.
 func (n *networkIndex) scanBucket(bucket uint32, visit func(*Rule) bool) {
-	first := &Rule{Priority: uint16(bucket >> 2), Egress: bucket&2 != 0, Allow: bucket&1 != 0}
-	n.rules.Ascend(first, func(other *Rule) bool { return other.GetBucket() == bucket && visit(other) })
+	n.scanBucketNames(bucket, func(name []byte) bool { return visit(n.tenant.rules.Find(string(name))) })
+}
+
+type networkBucket struct {
+	networkID uint64
+	bucket    uint32
+}
+
+// listOldestRules returns at most maxScannedRuleCount+1 rules. A check of conflicts decodes them once.
+func (t *transaction) listOldestRules(key networkBucket) []*Rule {
+	rules, isDecoded := t.oldestRules[key]
+	if isDecoded {
+		return rules
+	}
+	t.networksByID[key.networkID].scanBucket(key.bucket, func(rule *Rule) bool {
+		rules = append(rules, rule)
+		return len(rules) <= maxScannedRuleCount
+	})
+	t.addWork(workPerDecodedRecord, len(rules))
+	if len(rules) > 0 && len(t.writtenRules) > 1 {
+		collection.SetMapValue(&t.oldestRules, key, rules)
+	}
+	return rules
+}
+
+// listReplacedRules returns the rules that the transaction has written, and then replaced or deleted.
+func (t *transaction) listReplacedRules() (isReplaced map[*Rule]bool) {
+	if len(t.writes) < 2 || len(t.writtenRules) == 0 {
+		return nil
+	}
+	lastValues := make(map[uint64]*Rule, len(t.writtenRules))
+	for _, write := range t.writes {
+		if next, isRule := write.next.(*Rule); isRule {
+			if replaced := lastValues[write.id]; replaced != nil {
+				collection.SetMapValue(&isReplaced, replaced, true)
+			}
+			lastValues[write.id] = next
+		}
+	}
+	return isReplaced
 }
 
 // A remoteMatch is the set of remote endpoints that a rule can match under any group membership and peering.

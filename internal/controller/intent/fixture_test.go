@@ -112,7 +112,7 @@ func (f *fixture) readPort(name string) apitypes.Port {
 }
 
 func (f *fixture) findPortRecord(name string) *Port {
-	return collection.GetValue(&f.tenantsByName.Find("acme").ports, name)
+	return f.tenantsByName.Find("acme").ports.Find(name)
 }
 
 func (f *fixture) readNetworkID(tenant, name string) uint64 {

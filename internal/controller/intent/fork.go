@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/span"
 )
 
@@ -18,7 +19,7 @@ type forkContext struct {
 	origin   *tenantIndex
 	tenant   *Tenant
 	revision uint64
-	tokens   *btree.Map[string, *Token]
+	tokens   record.Table[Token]
 	peerings *btree.Map[string, *Peering]
 
 	outside *State // It has only the shared tables, the metadata and the counts of the origin.

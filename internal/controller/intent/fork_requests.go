@@ -36,7 +36,7 @@ func (s *State) matchesTenant(current *tenantIndex) bool {
 	listOwnPeerings := func(peerings *btree.Map[string, *Peering]) []*Peering {
 		return slices.DeleteFunc(peerings.Values(), f.tenant.IsForeignRequest)
 	}
-	return slices.Equal(current.tokens.Values(), f.tokens.Values()) &&
+	return current.tokens.Equals(&f.tokens) &&
 		slices.Equal(listOwnPeerings(&current.peerings), listOwnPeerings(f.peerings))
 }
 

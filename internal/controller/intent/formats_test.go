@@ -97,8 +97,8 @@ func describeMeaning(t *testing.T, s *State) map[string]any {
 		"hash": s.HashChain().GetLastHash().String(), "tenant requirements": fmt.Sprint(f.readTenantRequirements("acme")),
 		"internal values": fmt.Sprint(s.metadata.LastID, s.metadata.LastLevel1Version, s.metadata.LastLevel1ID, s.metadata.Restores,
 			s.GetHostByID(1).CreatedVersion, s.GetHostByID(1).EnrolledVersion, tenant.CreatedVersion, tenant.NotifiedVersion,
-			port.PreviousHostID, collection.GetValue(&tenant.rules, "r").MovedVersion, s.lastChanges.departures.Values(),
-			collection.GetValue(&tenant.rules, "peer").PeerCIDR),
+			port.PreviousHostID, tenant.rules.Find("r").MovedVersion, s.lastChanges.departures.Values(),
+			tenant.rules.Find("peer").PeerCIDR),
 	}
 	meaning["hosts"] = collection.MapSlice(s.CaptureHosts().ListByName(), func(host *Host) apitypes.Host {
 		formatted, _ := s.GetHost(SystemActor, host.Name)

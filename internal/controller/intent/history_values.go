@@ -31,9 +31,9 @@ func (t *transaction) encodeValues() *storedpb.HistoryEntry {
 			part.AreChangesTruncated = true
 			continue
 		}
-		before := write.kind.appendValue(buffer, write.previous, t.messageBuffers)
+		before := write.kind.appendValue(buffer, write.previous, t.getMessageBuffers())
 		write.kind.replaceVersion(write.next, t.version, pendingVersion)
-		after := write.kind.appendValue(before[len(before):], write.next, t.messageBuffers)
+		after := write.kind.appendValue(before[len(before):], write.next, t.getMessageBuffers())
 		write.kind.replaceVersion(write.next, pendingVersion, t.version)
 		buffer = after[len(after):]
 		if size := len(before) + len(after); size > 0 {

@@ -2,12 +2,14 @@ package intent
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/span"
+	"norvale.example/fabric/internal/wire/packed"
 )
 
 // Each replace method is the updateIndexes of a kind.
@@ -43,11 +45,10 @@ type networkIndex struct {
 	addresses     addressSet
 	macs          addressSet
 	// macOwnerSums holds the sum of the ids of the ports with each MAC. Only a transaction has several.
-	macOwnerSums btree.Map[uint64, uint64]
-	rules        *btree.BTreeG[*Rule]        // Ordered by isRuleLess.
+	macOwnerSums packed.NumberMap
+	rules        packed.Map                  // Their names, by ruleKey.
 	peerings     btree.Map[uint64, *Peering] // Of either side, requests included.
 	peers        btree.Map[uint64, uint64]   // The ids of active peers, by base address.
-	groups       btree.Map[string, groupCounts]
 	// conflictIndexes is a cache, by bucket, for the large buckets that a conflict check has searched. A fork starts with nil values.
 	conflictIndexes map[uint32]*conflictIndex
 }
@@ -105,7 +106,7 @@ func (s *State) replaceNetwork(previous, next *Network) {
 	case previous == nil:
 		network := s.networksByID[next.ID] // Set by restoreNetworkIndexes.
 		if network == nil {
-			network = &networkIndex{rules: collection.NewTree(isRuleLess)}
+			network = new(networkIndex)
 		}
 		network.Network, network.tenant = next, s.tenantsByID[next.TenantID]
 		s.networksByID[next.ID] = network
@@ -135,8 +136,8 @@ func (s *State) replacePort(previous, next *Port) {
 }
 
 func copyAddressIndexes(destination, source *networkIndex) {
-	destination.addresses.ranges, destination.macs.ranges = *source.addresses.ranges.Copy(), *source.macs.ranges.Copy()
-	destination.macOwnerSums, destination.groups = *source.macOwnerSums.Copy(), *source.groups.Copy()
+	destination.addresses.ranges, destination.macs.ranges = source.addresses.ranges.Copy(), source.macs.ranges.Copy()
+	destination.macOwnerSums = source.macOwnerSums.Copy()
 }
 
 func (s *State) indexAddresses(network *networkIndex, port *Port, update func(*addressSet, uint64), ownerIncrement uint64) {
@@ -154,9 +155,8 @@ func (s *State) indexAddresses(network *networkIndex, port *Port, update func(*a
 	}
 }
 
-// indexLocations does nothing in a shard, which has no indexes of hosts.
 func (s *State) indexLocations(previous, next *Port) {
-	if s.hostsByID == nil || previous.ListLocations() == next.ListLocations() {
+	if previous.ListLocations() == next.ListLocations() {
 		return
 	}
 	if previous != nil {
@@ -172,26 +172,37 @@ func (s *State) indexLocations(previous, next *Port) {
 		}
 	}
 	if next != nil {
-		s.addLocations(next, func(uint64) bool { return true })
+		for location := range iterateLocations(next) {
+			s.addLocation(location)
+		}
 	}
 }
 
-// addLocations adds port to the indexes of the selected hosts.
-func (s *State) addLocations(port *Port, isSelected func(hostID uint64) bool) {
-	for _, hostID := range port.ListHostIDs() {
-		if isSelected(hostID) {
-			s.hostsByID[hostID].ports.Set(port.ID, port.NetworkID)
+// An indexedLocation is an element of the index of a host's current or former ports.
+type indexedLocation struct {
+	hostID, portID, networkID uint64
+	isFormer                  bool
+}
+
+func iterateLocations(port *Port) iter.Seq[indexedLocation] {
+	return func(yield func(indexedLocation) bool) {
+		for index, hostID := range port.ListLocations() {
+			if hostID != 0 && !yield(indexedLocation{hostID, port.ID, port.NetworkID, index >= 2}) {
+				return
+			}
 		}
 	}
-	for _, hostID := range port.ListFormerHostIDs() {
-		if !isSelected(hostID) {
-			continue
-		}
-		if s.formerPorts[hostID] == nil {
-			s.formerPorts[hostID] = new(portSet)
-		}
-		s.formerPorts[hostID].Set(port.ID, port.NetworkID)
+}
+
+func (s *State) addLocation(location indexedLocation) {
+	if !location.isFormer {
+		s.hostsByID[location.hostID].ports.Set(location.portID, location.networkID)
+		return
 	}
+	if s.formerPorts[location.hostID] == nil {
+		s.formerPorts[location.hostID] = new(portSet)
+	}
+	s.formerPorts[location.hostID].Set(location.portID, location.networkID)
 }
 
 // logBindings ignores a nil port.
@@ -204,9 +215,12 @@ func (s *State) logBindings(port *Port, increment int32) {
 }
 
 func (s *State) replaceRule(previous, next *Rule) {
+	keepsKey := previous != nil && next != nil && previous.NetworkID == next.NetworkID && previous.GetBucket() == next.GetBucket()
 	if previous != nil {
 		network := s.networksByID[previous.NetworkID]
-		network.rules.Delete(previous)
+		if key := newRuleKey(previous.GetBucket(), previous.ID); !keepsKey {
+			network.rules.Delete(string(key[:]))
+		}
 		if previous.PeerCIDR.IsValid() {
 			network.peerRuleCount--
 		}
@@ -214,7 +228,9 @@ func (s *State) replaceRule(previous, next *Rule) {
 	}
 	if next != nil {
 		network := s.networksByID[next.NetworkID]
-		network.rules.Set(next)
+		if key := newRuleKey(next.GetBucket(), next.ID); !keepsKey {
+			network.rules.Set(string(key[:]), []byte(next.Name))
+		}
 		if next.PeerCIDR.IsValid() {
 			network.peerRuleCount++
 		}

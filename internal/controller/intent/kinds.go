@@ -22,9 +22,9 @@ type recordKind[R any] struct {
 	// identify may leave tenantID 0 if the record has a network. It requires that the records that the record refers to exist.
 	identify func(*State, *R) recordIdentity
 
-	// The tables that hold the records (catalog.go).
-	getTenantTable     func(*tenantIndex) *btree.Map[string, *R]
-	getNetworkTable    func(*networkIndex) *btree.Map[uint64, *R]
+	// The tables that hold the records (catalog.go). Only the shared ones return the same pointer at each read.
+	getTenantTable     func(*tenantIndex) *record.Table[R]
+	getNetworkTable    func(*networkIndex) *record.NameIndex[R]
 	getSharedTable     func(*sharedTables) *btree.Map[uint64, *R]
 	getSharedNameTable func(*sharedTables) *btree.Map[string, *R]
 	// captureRecords is for a kind without a table. Later writes must not change the sequence.
@@ -92,6 +92,7 @@ type kindDescriptor interface {
 
 	undoWrite(s *State, previous, next any)
 	installWrite(t *transaction, previous, next any)
+	installVersion(tenant *tenantIndex, version uint64)
 	logCommittedWrite(s *State, previous, next any)
 	replaceVersion(value any, previous, next uint64)
 	appendValue(buffer []byte, value any, messages *record.MessageBuffers) []byte
@@ -137,6 +138,17 @@ func (k *recordKind[R]) installWrite(t *transaction, previous, next any) {
 		k.replaceShared(t.State, previous.(*R), next.(*R))
 		t.addWork(workPerSharedWrite, 1)
 	}
+}
+
+// installVersion completes the table that the fork of a prepared transaction has written.
+func (k *recordKind[R]) installVersion(tenant *tenantIndex, version uint64) {
+	if k.getTenantTable == nil || k.getVersionFields == nil {
+		return
+	}
+	probe := new(R)
+	k.replaceVersion(probe, 0, pendingVersion)
+	fields := record.ListFieldsWithNumber(record.AppendMessage(nil, k.codec.Encode(probe, new(record.MessageBuffers))), pendingVersion)
+	k.getTenantTable(tenant).ReplaceWrittenNumbers(fields, pendingVersion, version)
 }
 
 // replaceVersion modifies a record that no reader can reach yet. It ignores nil.

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
@@ -39,12 +38,35 @@ func (k *recordKind[R]) locate(s *State, stored *R) (identity recordIdentity, ne
 
 // replace substitutes next for previous in every table and index, and returns the identities of both.
 func (k *recordKind[R]) replace(s *State, previous, next *R) (before, after recordIdentity) {
+	if k.getTenantTable != nil {
+		s.recordBuffer = k.appendValue(s.recordBuffer[:0], next, s.getMessageBuffers())
+	}
+	before, after = k.replaceInTenant(s, previous, next, s.recordBuffer)
+	if s.fork == nil {
+		k.replaceShared(s, previous, next)
+	}
+	return before, after
+}
+
+func (s *State) getMessageBuffers() *record.MessageBuffers {
+	if s.messageBuffers == nil {
+		s.messageBuffers = new(record.MessageBuffers)
+	}
+	return s.messageBuffers
+}
+
+// replaceInTenant is replace without replaceShared. A kind with a table in each tenant needs the encoding of next.
+func (k *recordKind[R]) replaceInTenant(s *State, previous, next *R, encoded []byte) (before, after recordIdentity) {
 	before, previousNetwork := k.locate(s, previous)
 	after, nextNetwork := k.locate(s, next)
 	if k.getTenantTable != nil && cmp.Or(before.tenantID, after.tenantID) != 0 {
 		// A rollback may have replaced the tenant's index before it restores the network of an orphaned rule.
 		tenant := s.tenantsByID[cmp.Or(before.tenantID, after.tenantID)]
-		collection.SetOrDelete(k.getTenantTable(tenant), cmp.Or(before.name, after.name), next)
+		if next == nil {
+			k.getTenantTable(tenant).Delete(before.name)
+		} else {
+			k.getTenantTable(tenant).Set(after.name, next, encoded)
+		}
 		if k.getTableSize != nil {
 			s.addTableSize(tenant, previousNetwork, -k.measureEntry(previous))
 			s.addTableSize(tenant, nextNetwork, k.measureEntry(next))
@@ -53,8 +75,8 @@ func (k *recordKind[R]) replace(s *State, previous, next *R) (before, after reco
 	if k.getNetworkTable != nil && previousNetwork != nil && previousNetwork != nextNetwork {
 		k.getNetworkTable(previousNetwork).Delete(before.id)
 	}
-	if k.getNetworkTable != nil && nextNetwork != nil {
-		k.getNetworkTable(nextNetwork).Set(after.id, next)
+	if k.getNetworkTable != nil && nextNetwork != nil && previousNetwork != nextNetwork {
+		k.getNetworkTable(nextNetwork).Set(after.id, after.name)
 	}
 	if previous == nil {
 		s.recordCounts[k.codec.Section]++
@@ -63,9 +85,6 @@ func (k *recordKind[R]) replace(s *State, previous, next *R) (before, after reco
 	}
 	if k.updateIndexes != nil {
 		k.updateIndexes(s, previous, next)
-	}
-	if s.fork == nil {
-		k.replaceShared(s, previous, next)
 	}
 	return before, after
 }
@@ -87,7 +106,7 @@ func (k *recordKind[R]) replaceShared(s *State, previous, next *R) {
 // findByName returns the record with a name that is unique in the cluster, or else in tenant. It returns nil if there is none.
 func (k *recordKind[R]) findByName(s *State, tenant *tenantIndex, name string) *R {
 	if k.getSharedNameTable == nil {
-		return collection.GetValue(k.getTenantTable(tenant), name)
+		return k.getTenantTable(tenant).Find(name)
 	}
 	return observe(s, readKey{subject: k.name, name: name}, func(s *State) *R {
 		return collection.GetValue(k.getSharedNameTable(s.shared), name)
@@ -100,6 +119,11 @@ func (k *recordKind[R]) findByID(s *State, id uint64) *R {
 		return collection.GetValue(k.getSharedTable(s.shared), id)
 	}
 	return observe(s, readKey{subject: k.name, id: id}, func(s *State) *R { return k.findByID(s, id) })
+}
+
+// findInNetwork returns nil if the network has no such record.
+func (k *recordKind[R]) findInNetwork(network *networkIndex, id uint64) *R {
+	return k.getNetworkTable(network).Find(k.getTenantTable(network.tenant), id)
 }
 
 // findNetworkID returns the network of a tenant's record, or 0.
@@ -126,15 +150,22 @@ func (k *recordKind[R]) countNetworkRecords(network *networkIndex) int {
 	return k.getNetworkTable(network).Len()
 }
 
-func copyTable[Owner any, K collection.Key, V any](getTable func(*Owner) *btree.Map[K, V], destination, source *Owner) {
+func copyTable[Owner, Table any, P interface {
+	*Table
+	Copy() Table
+}](getTable func(*Owner) P, destination, source *Owner) {
 	if getTable != nil {
-		*getTable(destination) = *getTable(source).Copy()
+		*getTable(destination) = getTable(source).Copy()
 	}
 }
 
 func (k *recordKind[R]) copySharedTables(destination, source *sharedTables) {
-	copyTable(k.getSharedTable, destination, source)
-	copyTable(k.getSharedNameTable, destination, source)
+	if k.getSharedTable != nil {
+		*k.getSharedTable(destination) = *k.getSharedTable(source).Copy()
+	}
+	if k.getSharedNameTable != nil {
+		*k.getSharedNameTable(destination) = *k.getSharedNameTable(source).Copy()
+	}
 	if k.copyIndexes.copyShared != nil {
 		k.copyIndexes.copyShared(destination, source)
 	}
@@ -162,13 +193,29 @@ func (k *recordKind[R]) captureAll(s *State) iter.Seq[*R] {
 	if k.getSharedTable != nil {
 		return collection.IterateValues(k.getSharedTable(s.shared).Copy())
 	}
-	var tables []*btree.Map[string, *R]
+	return collection.FlattenSequence(k.captureTenantTables(s), func(table record.Table[R]) iter.Seq[*R] { return table.Iterate })
+}
+
+func (k *recordKind[R]) captureTenantTables(s *State) iter.Seq[record.Table[R]] {
+	tables := make([]record.Table[R], 0, min(k.count(s), len(s.tenantsByID)))
 	for tenant := range collection.IterateValues(&s.tenantsByName.Ordered) {
 		if table := k.getTenantTable(tenant); table.Len() > 0 {
 			tables = append(tables, table.Copy())
 		}
 	}
-	return collection.FlattenSequence(slices.Values(tables), collection.IterateValues)
+	return slices.Values(tables)
+}
+
+// captureMessages is captureAll for a snapshot. A message may be overwritten by the next.
+func (k *recordKind[R]) captureMessages(s *State) iter.Seq[record.Message] {
+	if k.captureRecords == nil && k.getSharedTable == nil {
+		return collection.FlattenSequence(k.captureTenantTables(s), func(table record.Table[R]) iter.Seq[record.Message] { return table.IterateMessages })
+	}
+	records := k.captureAll(s)
+	return func(yield func(record.Message) bool) {
+		buffers := new(record.MessageBuffers)
+		records(func(stored *R) bool { return yield(k.codec.Encode(stored, buffers)) })
+	}
 }
 
 // canLoad reports whether a record from a snapshot is new, and the records that it refers to exist.
@@ -184,34 +231,35 @@ func (k *recordKind[R]) canLoad(s *State, loaded *R) bool {
 		return false
 	case k.getSharedTable != nil && k.findByID(s, identity.id) != nil:
 		return false
-	case k.getNetworkTable != nil && network != nil && collection.GetValue(k.getNetworkTable(network), identity.id) != nil:
+	case k.getNetworkTable != nil && network != nil && k.findInNetwork(network, identity.id) != nil:
 		return false
 	case k.getTenantTable == nil || k.getSharedTable != nil && identity.tenantID == 0:
 		return true
 	default:
-		return tenant != nil && collection.GetValue(k.getTenantTable(tenant), identity.name) == nil
+		return tenant != nil && !k.getTenantTable(tenant).Contains(identity.name)
 	}
 }
 
+// loadRecord adds a record from a snapshot.
 func (k *recordKind[R]) loadRecord(s *State, loaded *R) error {
+	err := k.checkLoadable(s, loaded)
+	if err == nil {
+		k.replace(s, nil, loaded)
+	}
+	return err
+}
+
+func (k *recordKind[R]) checkLoadable(s *State, loaded *R) error {
 	if !k.canLoad(s, loaded) {
 		return fmt.Errorf("inconsistent %s %+v", k.name, *loaded)
 	}
-	k.replace(s, nil, loaded)
-	s.countGroups((*R)(nil), loaded)
 	return nil
 }
 
 func (k *recordKind[R]) newSection() snapshotSection {
 	section := snapshotSection{
-		number: k.codec.Section,
-		capture: func(s *State) iter.Seq[record.Message] {
-			records := k.captureAll(s)
-			return func(yield func(record.Message) bool) {
-				buffers := new(record.MessageBuffers)
-				records(func(stored *R) bool { return yield(k.codec.Encode(stored, buffers)) })
-			}
-		},
+		number:  k.codec.Section,
+		capture: k.captureMessages,
 		captureChanges: func(s *State) sectionChanges {
 			if s.changes.records[k.codec.Section] == nil {
 				collection.SetMapValue(&s.changes.records, k.codec.Section, new(collection.ChangeLog[any]))
@@ -221,9 +269,8 @@ func (k *recordKind[R]) newSection() snapshotSection {
 			return newSectionChanges(removed, added, func(stored any) record.Message { return k.codec.Encode(stored.(*R), buffers) })
 		},
 		newLoader: func(s *State) func([]byte) error {
-			decode := k.codec.NewDecoder(nil)
 			return func(encoded []byte) error {
-				loaded, err := decode(encoded)
+				loaded, err := k.codec.Decode(encoded)
 				if err != nil {
 					return err
 				}
@@ -259,7 +306,7 @@ func (k *recordKind[R]) decodeValue(encoded []byte) (any, error) {
 	if len(encoded) == 0 {
 		return nil, nil
 	}
-	return k.codec.NewDecoder(nil)(encoded)
+	return k.codec.Decode(encoded)
 }
 
 // A NetworkTable reads the records of type R that networks contain.
@@ -278,12 +325,13 @@ func GetNetworkTable[R any]() NetworkTable[R] {
 // Find returns nil if the network does not exist or has no such record.
 func (n NetworkTable[R]) Find(s *State, networkID, id uint64) *R {
 	if network := s.networksByID[networkID]; network != nil {
-		return collection.GetValue(n.kind.getNetworkTable(network), id)
+		return n.kind.findInNetwork(network, id)
 	}
 	return nil
 }
 
 // Iterate yields, in id order, the records of a network that exists.
 func (n NetworkTable[R]) Iterate(s *State, networkID uint64) iter.Seq[*R] {
-	return collection.IterateValues(n.kind.getNetworkTable(s.networksByID[networkID]))
+	network := s.networksByID[networkID]
+	return n.kind.getNetworkTable(network).Iterate(n.kind.getTenantTable(network.tenant))
 }

@@ -124,9 +124,9 @@ func (e *costEstimator) estimateTransaction(operations []apitypes.Operation) (co
 // findTargetRule returns the rule that a rule_put or rule_delete names, or nil.
 func findTargetRule(tenant *tenantIndex, operation *apitypes.Operation) *Rule {
 	if operation.Type == apitypes.OperationRulePut && operation.Rule != nil {
-		return collection.GetValue(&tenant.rules, operation.Rule.Name)
+		return tenant.rules.Find(operation.Rule.Name)
 	}
-	return collection.GetValue(&tenant.rules, operation.Name)
+	return tenant.rules.Find(operation.Name)
 }
 
 // mayAwaitEarlierVersions reports whether operation may call awaitTenantVersions. It records in writes whether a rule may move.

@@ -1,6 +1,8 @@
 package intent
 
 import (
+	"slices"
+
 	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
@@ -20,14 +22,14 @@ func (t *transaction) deleteOrphanedRule(name string) {
 	if t.tenant.orphanedRuleCount == 0 {
 		return
 	}
-	if rule := collection.GetValue(&t.tenant.rules, name); rule != nil && t.deletedNetworks[rule.NetworkID] != nil {
+	if rule := t.tenant.rules.Find(name); rule != nil && t.deletedNetworks[rule.NetworkID] != nil {
 		t.deleteRulesOfNetwork(t.deletedNetworks[rule.NetworkID], rule)
 	}
 }
 
 func (t *transaction) deleteOrphanedRules() {
 	for _, network := range t.orphanedNetworks {
-		t.deleteRulesOfNetwork(network, network.rules.Items()...)
+		t.deleteRulesOfNetwork(network, slices.Collect(network.iterateRules)...)
 	}
 	t.orphanedNetworks = nil
 }

@@ -55,7 +55,7 @@ func init() {
 }
 
 func newNetworkView(kind *recordKind[Network]) *ResourceView {
-	getTable := func(tenant *tenantIndex) *btree.Map[string, *networkIndex] { return &tenant.networks }
+	getTable := func(tenant *tenantIndex) nameTable[*networkIndex] { return &tenant.networks }
 	view := newTableView(kind.name, getTable, nil, (*State).formatNetwork)
 	view.Get = func(s *State, actor Actor, tenant, name string) (any, error) {
 		return s.GetNetwork(actor, tenant, name)

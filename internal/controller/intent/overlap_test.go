@@ -59,7 +59,7 @@ func TestConflictIndexEqualsScan(t *testing.T) {
 		err := transaction.execute()
 		for _, written := range transaction.writtenRules {
 			expected := scanForConflict(transaction, written.rule)
-			require.Same(t, expected, transaction.findConflictingRule(written.rule), "%+v", written.rule)
+			require.Equal(t, expected, transaction.findConflictingRule(written.rule), "%+v", written.rule)
 			if f.networksByID[ownID].conflictIndexes[written.rule.GetOppositeBucket()] != nil {
 				outcomeCounts[expected != nil]++
 			}

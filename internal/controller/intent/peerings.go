@@ -53,7 +53,7 @@ func init() {
 
 // newPeeringView lists the peerings and peering requests in which a tenant is either side. A peering has no name to get it by.
 func newPeeringView(kind *recordKind[Peering]) *ResourceView {
-	getTable := func(tenant *tenantIndex) *btree.Map[string, *Peering] { return &tenant.peerings }
+	getTable := func(tenant *tenantIndex) nameTable[*Peering] { return &tenant.peerings }
 	view := newTableView(kind.name, getTable, nil, (*State).formatPeering)
 	view.Get = nil
 	return view

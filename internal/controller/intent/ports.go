@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -19,8 +17,8 @@ var portKind = &recordKind[Port]{
 	identify: func(_ *State, port *Port) recordIdentity {
 		return recordIdentity{id: port.ID, version: port.Version, networkID: port.NetworkID, name: port.Name}
 	},
-	getTenantTable:   func(tenant *tenantIndex) *btree.Map[string, *Port] { return &tenant.ports },
-	getNetworkTable:  func(network *networkIndex) *btree.Map[uint64, *Port] { return &network.ports },
+	getTenantTable:   func(tenant *tenantIndex) *record.Table[Port] { return &tenant.ports },
+	getNetworkTable:  func(network *networkIndex) *record.NameIndex[Port] { return &network.ports },
 	entryKind:        flowtable.KindPort,
 	getTableSize:     (*Port).GetTableSize,
 	getVersionFields: func(port *Port) [2]*uint64 { return [2]*uint64{&port.Version} },
@@ -29,9 +27,9 @@ var portKind = &recordKind[Port]{
 	defaultLimit:     20_000,
 	isConsistent: func(s *State, port *Port) bool {
 		network := s.networksByID[port.NetworkID]
-		return network != nil && len(port.Addresses) > 0 &&
+		return network != nil && len(port.Addresses) > 0 && (port.HostID != 0 || port.MigrationHostID == 0) &&
 			!slices.ContainsFunc(port.Addresses, func(address netip.Addr) bool { return !network.isPortAddress(address) }) &&
-			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return hostKind.findByID(s, id) == nil })
+			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return !s.hasHost(id) })
 	},
 	updateIndexes:       (*State).replacePort,
 	copyIndexes:         indexCopier{copyNetwork: copyAddressIndexes},
@@ -121,12 +119,12 @@ func (t *transaction) createPort(operation *apitypes.Operation) *Error {
 	if err := cmp.Or(t.checkTenant(operation), syntax.ValidateName("port.name", input.Name), networkError, groupsError, hostError); err != nil {
 		return err
 	}
-	if _, exists := t.tenant.ports.Get(input.Name); exists {
+	if t.tenant.ports.Contains(input.Name) {
 		return syntax.NewAlreadyExistsError("port.name", "port", input.Name)
 	}
 	port := &Port{
 		ID: t.allocateID(), Version: t.version, NetworkID: network.ID, HostID: hostID,
-		Name: input.Name, Groups: t.interner.InternList(groups), Disabled: input.Disabled,
+		Name: input.Name, Groups: groups, Disabled: input.Disabled,
 	}
 	if err := t.assignLimits("port.limits", port, input.Limits); err != nil {
 		return err
@@ -193,7 +191,6 @@ func findPreviousHostID(previous, next *Port) uint64 {
 
 func (t *transaction) regroupPort(operation *apitypes.Operation, port *Port) (err *Error) {
 	port.Groups, err = syntax.ParseGroups("groups", operation.Groups)
-	port.InternGroups(t.interner)
 	return err
 }
 

@@ -152,6 +152,9 @@ func (t *transaction) moveToState(s *State) {
 	tenantID := fork.fork.tenant.ID
 	previous, next := s.tenantsByID[tenantID], fork.tenantsByID[tenantID]
 	fork.copyForeignRequests(previous)
+	for _, kind := range recordKinds {
+		kind.installVersion(next, t.version)
+	}
 	t.indexForeignSides(tenantID, -1)
 	s.setTenantIndex(next)
 	s.addCounts(fork, +1)

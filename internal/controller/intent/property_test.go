@@ -40,10 +40,10 @@ func dumpState(s *State) []any {
 		dump = append(dump, tenant.Tenant, tenant.ports.Values(), tenant.rules.Values(), tenant.tokens.Values(), tenant.tableSize,
 			tenant.peerings.Values(), tenant.initiatedPeeringCount, tenant.orphanedRuleCount, s.tenantsByID[tenant.ID] == tenant)
 		for _, network := range tenant.networks.Values() {
-			dump = append(dump, network.Network, network.tenant == tenant, s.networksByID[network.ID] == network, network.ports.Values(),
+			dump = append(dump, network.Network, network.tenant == tenant, s.networksByID[network.ID] == network, slices.Collect(network.ports.Iterate(&tenant.ports)),
 				network.addresses.duplicateCounts, maps.Collect(network.addresses.ranges.Scan), network.tableSize,
 				network.macs.duplicateCounts, maps.Collect(network.macs.ranges.Scan), maps.Collect(network.macOwnerSums.Scan),
-				network.rules.Items(), maps.Collect(network.groups.Scan), network.peerings.Values(),
+				slices.Collect(network.iterateRules), network.peerings.Values(),
 				slices.Collect(s.PeerIDs(network.ID)), slices.Concat(s.spans.Get(network.ID).Members))
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/tidwall/btree"
-
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
@@ -115,7 +113,7 @@ func (t *transaction) checkPredictedQuota() *Error {
 	return checkPredictedCount(t, ruleKind, &tenant.rules, apitypes.OperationRulePut, apitypes.OperationRuleDelete)
 }
 
-func checkPredictedCount[V any](t *transaction, kind kindDescriptor, byName *btree.Map[string, V], putType, deleteType string) *Error {
+func checkPredictedCount[V any](t *transaction, kind kindDescriptor, byName nameTable[V], putType, deleteType string) *Error {
 	previousCount, limit := kind.getQuotaUsage(t.tenantsByID[t.actor.TenantID])
 	if previousCount+len(t.command.Operations) <= limit {
 		return nil

@@ -15,9 +15,16 @@ type Page struct {
 	Network string // Optional filter for ports, rules and groups.
 }
 
+// A nameTable is a record.Table, or a B-tree by name.
+type nameTable[V any] interface {
+	Len() int
+	Get(name string) (V, bool)
+	Ascend(first string, yield func(name string, value V) bool)
+}
+
 // listPage formats one page of the values of tree. A nil isSelected selects all values.
 func listPage[V, R any](
-	tree *btree.Map[string, V], page Page, isSelected func(V) bool, format func(V) R,
+	tree nameTable[V], page Page, isSelected func(V) bool, format func(V) R,
 ) (items []R, next string, err error) {
 	capacity := tree.Len()
 	if page.Limit > 0 {

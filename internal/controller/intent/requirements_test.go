@@ -96,7 +96,7 @@ func describeSegment(s *State, networkID uint64) string {
 			description += fmt.Sprintln(port.ID, port.Version)
 		}
 	}
-	for _, rule := range network.rules.Items() {
+	for rule := range network.iterateRules {
 		description += fmt.Sprintln(rule.ID, rule.Version)
 	}
 	return description
@@ -115,7 +115,7 @@ func (m modelTable) contradicts(operation apitypes.Operation, previous, current 
 	case apitypes.OperationTenantDelete:
 		return m.hasOutdatedSegment(current, tenant.ID)
 	case apitypes.OperationRuleDelete:
-		ruleID := collection.GetValue(&tenant.rules, operation.Name).ID
+		ruleID := tenant.rules.Find(operation.Name).ID
 		return slices.ContainsFunc(slices.Collect(ruleKind.captureAll(m.State)), func(rule *Rule) bool {
 			return rule.ID == ruleID && m.holdsNetwork(rule.NetworkID)
 		})

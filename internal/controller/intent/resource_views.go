@@ -4,8 +4,6 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -37,13 +35,14 @@ func newView[R any, Item apitypes.Resource](format func(s *State, viewer Actor, 
 		if kind.entryKind != 0 {
 			getNetworkID = func(s *State, stored *R) uint64 { return kind.identify(s, stored).networkID }
 		}
-		return newTableView(kind.name, kind.getTenantTable, getNetworkID, format)
+		getTable := func(tenant *tenantIndex) nameTable[*R] { return kind.getTenantTable(tenant) }
+		return newTableView(kind.name, getTable, getNetworkID, format)
 	}
 }
 
 // newTableView takes a nil getNetworkID for a list without a filter. It panics if apitypes.Policy has no list of Item.
 func newTableView[V any, Item apitypes.Resource](
-	kindName string, getTable func(*tenantIndex) *btree.Map[string, V], getNetworkID func(*State, V) uint64, format func(*State, Actor, V) Item,
+	kindName string, getTable func(*tenantIndex) nameTable[V], getNetworkID func(*State, V) uint64, format func(*State, Actor, V) Item,
 ) *ResourceView {
 	listItems := func(s *State, actor Actor, tenant *tenantIndex, page Page, isSelected func(V) bool) ([]Item, string) {
 		items, next, _ := listPage(getTable(tenant), page, isSelected, func(stored V) Item { return format(s, actor, stored) })

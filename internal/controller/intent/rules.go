@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/tidwall/btree"
-
 	"norvale.example/fabric/client/apitypes"
-	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -28,7 +25,7 @@ var ruleKind = &recordKind[Rule]{
 	identify: func(_ *State, rule *Rule) recordIdentity {
 		return recordIdentity{id: rule.ID, version: rule.Version, networkID: rule.NetworkID, name: rule.Name}
 	},
-	getTenantTable:   func(tenant *tenantIndex) *btree.Map[string, *Rule] { return &tenant.rules },
+	getTenantTable:   func(tenant *tenantIndex) *record.Table[Rule] { return &tenant.rules },
 	entryKind:        flowtable.KindRule,
 	getTableSize:     (*Rule).GetTableSize,
 	getVersionFields: func(rule *Rule) [2]*uint64 { return [2]*uint64{&rule.Version, &rule.MovedVersion} },
@@ -75,9 +72,8 @@ func (t *transaction) putRule(operation *apitypes.Operation) *Error {
 		return err
 	}
 	rule.NetworkID, rule.Version = network.ID, t.version
-	rule.InternGroups(t.interner)
 	t.deleteOrphanedRule(rule.Name)
-	previous := collection.GetValue(&t.tenant.rules, rule.Name)
+	previous := t.tenant.rules.Find(rule.Name)
 	switch {
 	case previous == nil:
 		rule.ID = t.allocateID()

@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
 // A loadPhase tells when a section is loaded. See journal/restart.md.
@@ -120,27 +122,24 @@ func (l snapshotLoader) loadSection(section snapshotSection) error {
 	return stored.checkRemovals()
 }
 
-// loadRecords keeps all processors busy during each serial step: they decode the ports and rules while their networks are loaded,
-// and index the rules while the ports are counted.
+// loadRecords keeps all processors busy while the ports are counted: they load the rules meanwhile.
 func (l snapshotLoader) loadRecords(waitForSpans func() error) error {
-	var ports [][]*Port
-	var rules [][]*Rule
-	var decoding errgroup.Group
-	decoding.Go(func() error { return l.loadPhase(phaseSerial) })
-	decoding.Go(func() (err error) {
-		ports, err = decodeRecords(portKind, l.sections[portKind.codec.Section])
-		return err
-	})
-	decoding.Go(func() (err error) {
-		rules, err = decodeRecords(ruleKind, l.sections[ruleKind.codec.Section])
-		return err
-	})
-	if err := decoding.Wait(); err != nil {
+	var preparing errgroup.Group
+	preparing.Go(func() error { return l.loadPhase(phaseSerial) })
+	for _, section := range snapshotSections {
+		if section.phase == phaseSharded {
+			l.sections[section.number].indexRemovals()
+		}
+	}
+	if err := preparing.Wait(); err != nil {
 		return err
 	}
-	portShards, ruleShards := l.newShards(), l.newShards()
+	var portShards, ruleShards []tenantShard
 	var sharding errgroup.Group
-	sharding.Go(func() error { return loadShards(portKind, ports, portShards) })
+	sharding.Go(func() (err error) {
+		portShards, err = loadShards(l, portKind, record.GetFieldNumber(new(storedpb.Port), "network_id"))
+		return err
+	})
 	sharding.Go(func() error {
 		if err := waitForSpans(); err != nil {
 			return err
@@ -156,16 +155,21 @@ func (l snapshotLoader) loadRecords(waitForSpans func() error) error {
 		return nil
 	})
 	indexing.Go(func() error {
-		l.indexAllLocations(ports)
+		l.indexAllLocations(portShards)
 		l.indexBoundNetworks()
 		return nil
 	})
-	indexing.Go(func() error { return loadShards(ruleKind, rules, ruleShards) })
-	err := indexing.Wait()
-	for _, shard := range slices.Concat(portShards, ruleShards) {
-		l.addCounts(shard, +1)
+	indexing.Go(func() (err error) {
+		ruleShards, err = loadShards(l, ruleKind, record.GetFieldNumber(new(storedpb.Rule), "network_id"))
+		return err
+	})
+	if err := indexing.Wait(); err != nil {
+		return err
 	}
-	return err
+	for _, shard := range slices.Concat(portShards, ruleShards) {
+		l.addCounts(shard.State, +1)
+	}
+	return nil
 }
 
 // countSpanReferences completes the members of loaded spans from the loaded ports and peerings.

@@ -4,79 +4,70 @@ import (
 	"fmt"
 	"maps"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/span"
-	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // A shard is a State that shares its tenants and networks with the one that is being loaded, and writes only its own tenants or hosts.
 const (
 	// tenantShardCount exceeds the number of processors, because tenants are uneven.
 	tenantShardCount = 32
-	// Every shard of hosts reads all ports.
-	hostShardCount = 4
+	hostShardCount   = 16
 )
 
 // scrambleID is Fibonacci hashing. The ids of tenants of equal size have a constant stride.
 func scrambleID(id uint64) uint64 { return id * 0x9e3779b97f4a7c15 >> 32 }
 
-// decodeRecords returns the records of each block of section.
-func decodeRecords[R any](kind *recordKind[R], section *storedSection) ([][]*R, error) {
-	section.indexRemovals()
-	const blocksPerTask = 8 // They share a decoder, and with it their group names.
-	records := make([][]*R, len(section.blocks))
-	err := collection.RunParallel((len(records)+blocksPerTask-1)/blocksPerTask, func(task int) error {
-		decode := kind.codec.NewDecoder(new(record.Interner))
-		for index := task * blocksPerTask; index < min((task+1)*blocksPerTask, len(records)); index++ {
-			records[index] = make([]*R, 0, section.blocks[index].elementCount)
-			for message := range section.iterateLiveMessages(section.blocks[index]) {
-				decoded, err := decode(message)
-				if err != nil {
-					return fmt.Errorf("section %d: %w", section.number, err)
-				}
-				records[index] = append(records[index], decoded)
+// A tenantShard loads the ports and rules of some tenants.
+type tenantShard struct {
+	*State
+	locations [hostShardCount][]indexedLocation
+}
+
+// A partition holds the messages of one block, by the shard of their tenant.
+type partition [tenantShardCount][][]byte
+
+// partitionRecords requires that the networks are loaded. A message without a valid network is left to loadRecord.
+func (l snapshotLoader) partitionRecords(section *storedSection, networkField protowire.Number) ([]partition, error) {
+	partitions := make([]partition, len(section.blocks))
+	_ = collection.RunParallel(len(partitions), func(index int) error {
+		var lastNetworkID, shardIndex uint64
+		for message := range section.iterateLiveMessages(section.blocks[index]) {
+			if networkID := record.FindNumber(message, networkField); networkID != lastNetworkID {
+				lastNetworkID, shardIndex = networkID, scrambleID(l.networksByID[networkID].getTenantID())%tenantShardCount
 			}
+			partitions[index][shardIndex] = append(partitions[index][shardIndex], message)
 		}
 		return nil
 	})
+	return partitions, section.checkRemovals()
+}
+
+// loadShards loads the section of kind, whose records are in the network that networkField names.
+func loadShards[R any](l snapshotLoader, kind *recordKind[R], networkField protowire.Number) ([]tenantShard, error) {
+	partitions, err := l.partitionRecords(l.sections[kind.codec.Section], networkField)
 	if err != nil {
 		return nil, err
 	}
-	return records, section.checkRemovals()
-}
-
-func (l snapshotLoader) newShards() []*State {
-	shards := make([]*State, tenantShardCount)
-	for index := range shards {
-		shards[index] = &State{shared: l.shared, tenantsByID: l.tenantsByID, networksByID: l.networksByID}
-	}
-	return shards
-}
-
-// loadShards adds the result of decodeRecords to the shards of its tenants. Each record must be in a network.
-func loadShards[R any](kind *recordKind[R], records [][]*R, shards []*State) error {
-	partitions := make([][tenantShardCount][]*R, len(records))
-	_ = collection.RunParallel(len(records), func(index int) error {
-		for _, loaded := range records[index] {
-			network := shards[0].networksByID[kind.identify(shards[0], loaded).networkID]
-			partition := &partitions[index][scrambleID(network.getTenantID())%tenantShardCount]
-			*partition = append(*partition, loaded)
-		}
-		return nil
-	})
-	return collection.RunParallel(tenantShardCount, func(shardIndex int) error {
-		shard, recordCount := shards[shardIndex], 0
+	shards := make([]tenantShard, tenantShardCount)
+	return shards, collection.RunParallel(tenantShardCount, func(shardIndex int) error {
+		shard := &shards[shardIndex]
+		shard.State = &State{hostsByID: l.hostsByID, tenantsByID: l.tenantsByID, networksByID: l.networksByID}
 		for index := range partitions {
-			recordCount += len(partitions[index][shardIndex])
-		}
-		if kind.entryKind == flowtable.KindPort {
-			shard.spanLog.bindings = make([]span.CountChange, 0, recordCount)
-		}
-		for index := range partitions {
-			for _, loaded := range partitions[index][shardIndex] {
-				if err := kind.loadRecord(shard, loaded); err != nil {
+			for _, message := range partitions[index][shardIndex] {
+				loaded, err := kind.codec.Decode(message)
+				if err == nil {
+					err = kind.checkLoadable(shard.State, loaded)
+				}
+				if err != nil {
 					return fmt.Errorf("section %d: %w", kind.codec.Section, err)
+				}
+				kind.replaceInTenant(shard.State, nil, loaded, message)
+				if port, isPort := any(loaded).(*Port); isPort {
+					shard.addLocations(port)
 				}
 			}
 		}
@@ -85,8 +76,15 @@ func loadShards[R any](kind *recordKind[R], records [][]*R, shards []*State) err
 	})
 }
 
+func (s *tenantShard) addLocations(port *Port) {
+	for location := range iterateLocations(port) {
+		locations := &s.locations[scrambleID(location.hostID)%hostShardCount]
+		*locations = append(*locations, location)
+	}
+}
+
 // countShardBindings completes the members of the spans. The peerings go first, because they count only the ports that a span already has.
-func (l snapshotLoader) countShardBindings(portShards []*State) {
+func (l snapshotLoader) countShardBindings(portShards []tenantShard) {
 	l.countSpanReferences()
 	t := &transaction{State: l.State, version: l.Version()}
 	for _, shard := range portShards {
@@ -104,15 +102,14 @@ func (l snapshotLoader) indexBoundNetworks() {
 	}
 }
 
-// indexAllLocations has the effect of indexLocations for each of ports.
-func (l snapshotLoader) indexAllLocations(ports [][]*Port) {
+// indexAllLocations has the effect of indexLocations for the ports of portShards.
+func (l snapshotLoader) indexAllLocations(portShards []tenantShard) {
 	var formerPorts [hostShardCount]map[uint64]*portSet
 	_ = collection.RunParallel(hostShardCount, func(shardIndex int) error {
 		shard := &State{hostsByID: l.hostsByID, formerPorts: map[uint64]*portSet{}}
-		isInShard := func(hostID uint64) bool { return scrambleID(hostID)%hostShardCount == uint64(shardIndex) }
-		for _, block := range ports {
-			for _, port := range block {
-				shard.addLocations(port, isInShard)
+		for index := range portShards {
+			for _, location := range portShards[index].locations[shardIndex] {
+				shard.addLocation(location)
 			}
 		}
 		formerPorts[shardIndex] = shard.formerPorts

@@ -5,9 +5,9 @@
 //     behavior that differs between Go releases (syntax/text.go).
 //   - At feature level 1, results and stored formats are those of the release of that level (level1.go).
 //   - A transaction takes the next version or changes no record.
-//   - Records are immutable. A write replaces the record, so a snapshot shares them with the state.
+//   - Records are immutable. A tenant's tables hold them encoded, in copy-on-write pages that a snapshot or a fork shares.
 //   - Indexes are a function of the records and are maintained only by recordKind.replace, which
-//     transactions, their rollback and snapshot loading all use. Spans (span_counts.go), groups and the rules of a deleted
+//     transactions, their rollback and snapshot loading all use. Spans (span_counts.go) and the rules of a deleted
 //     network (network_deletion.go) are updated only at commit.
 //   - An operation takes time near-linear in what it changes, and every step is counted (work.go).
 //   - All kinds of record draw their ids from one counter, and a committed id is never reused (ids.go).
@@ -87,7 +87,7 @@ type State struct {
 	tableSize         int // Of all records.
 	recordCounts      recordCounts
 	messageBuffers    *record.MessageBuffers
-	interner          *record.Interner
+	recordBuffer      []byte
 	reusedTransaction *transaction
 	spanLog           spanLog // Empty outside a transaction.
 	changes           changeTracker
@@ -174,7 +174,7 @@ func (s *State) GetNetworkByID(id uint64) *Network {
 // FindPort returns nil if the network has no such port.
 func (s *State) FindPort(networkID, portID uint64) *Port {
 	if network := s.networksByID[networkID]; network != nil {
-		return collection.GetValue(&network.ports, portID)
+		return network.ports.Find(&network.tenant.ports, portID)
 	}
 	return nil
 }
@@ -205,12 +205,12 @@ func (s *State) NetworkIDs() iter.Seq[uint64] { return maps.Keys(s.networksByID)
 
 // Ports iterates over all ports, ordered by the names of their tenants and by their own.
 func (s *State) Ports() iter.Seq[*Port] {
-	return collection.FlattenSequence(collection.IterateValues(&s.tenantsByName.Ordered), func(t *tenantIndex) iter.Seq[*Port] { return collection.IterateValues(&t.ports) })
+	return collection.FlattenSequence(collection.IterateValues(&s.tenantsByName.Ordered), func(t *tenantIndex) iter.Seq[*Port] { return t.ports.Iterate })
 }
 
 // NetworkRules iterates over the rules of a network that exists.
 func (s *State) NetworkRules(networkID uint64) iter.Seq[*Rule] {
-	return s.networksByID[networkID].rules.Scan
+	return s.networksByID[networkID].iterateRules
 }
 
 // PeerIDs iterates over the networks that have an active peering with networkID.

@@ -19,7 +19,7 @@ var tokenKind = &recordKind[Token]{
 	identify: func(_ *State, token *Token) recordIdentity {
 		return recordIdentity{id: token.ID, version: token.Version, tenantID: token.TenantID, name: token.Name}
 	},
-	getTenantTable:      func(tenant *tenantIndex) *btree.Map[string, *Token] { return &tenant.tokens },
+	getTenantTable:      func(tenant *tenantIndex) *record.Table[Token] { return &tenant.tokens },
 	getSharedTable:      func(shared *sharedTables) *btree.Map[uint64, *Token] { return &shared.tokens },
 	getSharedNameTable:  func(shared *sharedTables) *btree.Map[string, *Token] { return &shared.tokensByName },
 	isConsistent:        func(_ *State, token *Token) bool { return token.TenantID != 0 || token.Role != apitypes.RoleTenant },

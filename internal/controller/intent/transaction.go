@@ -86,7 +86,8 @@ type transaction struct {
 	writtenTenantIDs     []uint64
 	notifiedTenantIDs    []uint64
 	writtenRules         []writtenRule
-	suspendedRules       []*Rule // Removed from a conflictIndex until the conflict check ends.
+	suspendedRules       []*Rule                   // Removed from a conflictIndex until the conflict check ends.
+	oldestRules          map[networkBucket][]*Rule // See listOldestRules.
 	summaries            []history.Summary
 	deferredChecks       []deferredCheck
 	namedAddresses       map[networkName]namedAddresses // Built on first use.
@@ -136,7 +137,7 @@ func (s *State) beginTransaction(command *Command) *transaction {
 	s.addWork(workPerCommandByte, len(command.encodedBody))
 	s.addWork(workPerOperation, len(command.Operations))
 	if s.reusedTransaction == nil {
-		s.reusedTransaction, s.messageBuffers, s.interner = new(transaction), new(record.MessageBuffers), new(record.Interner)
+		s.reusedTransaction = new(transaction)
 	}
 	t := s.reusedTransaction
 	t.State, t.command, t.version, t.previousMetadata = s, command, s.Version()+1, s.metadata
@@ -263,9 +264,6 @@ func (t *transaction) finishWrites() {
 	t.deleteOrphanedRules()
 	t.writtenTenantIDs, t.writtenHostIDs = collection.SortUnique(t.writtenTenantIDs), collection.SortUnique(t.writtenHostIDs)
 	t.mergeWrites()
-	for _, write := range t.writes {
-		t.countGroups(write.previous, write.next)
-	}
 	for index := range t.networkChanges {
 		change := &t.networkChanges[index]
 		change.Entries = sortEntries(change.Entries)

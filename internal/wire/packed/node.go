@@ -69,9 +69,13 @@ func (n *node) setInLeaf(floor position, key string, value []byte, isLast bool) 
 	if !floor.isEqual {
 		floor.start = floor.end
 		// Ascending keys leave the pages full.
-		if isFull := n.count == maxItemCount || len(n.items)+len(key)+len(value)+2 > maxPageSize; isFull && isLast && n.count > 0 && floor.end == len(n.items) {
+		isFull := n.count == maxItemCount || len(n.items)+len(key)+len(value)+2 > maxPageSize
+		if isFull && isLast && n.count > 0 && floor.end == len(n.items) {
 			sibling = node{items: page(nil).putItem(0, 0, key, value, false), count: 1}
 			siblingKey, _, _ = sibling.items.readItem(0)
+			if cap(n.items) > len(n.items)*9/8 {
+				n.items, n.isShared = slices.Clone(n.items), false
+			}
 			return sibling, siblingKey
 		}
 		n.count++

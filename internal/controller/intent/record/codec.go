@@ -3,8 +3,11 @@ package record
 import (
 	"fmt"
 	"net/netip"
+	"reflect"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
@@ -15,12 +18,17 @@ type Codec[R any] struct {
 	Section protowire.Number
 	// Encode returns a message that is valid until buffers is used again.
 	Encode func(record *R, buffers *MessageBuffers) Message
-	// NewDecoder returns a function that is not safe for concurrent use. interner may be nil.
-	NewDecoder func(interner *Interner) func(encoded []byte) (*R, error)
+	// Decode returns a record that shares no memory with encoded. It is safe for concurrent use.
+	Decode func(encoded []byte) (*R, error)
+
+	// decodeStored is Decode for bytes that it has accepted before, or that Encode has produced.
+	decodeStored func(encoded []byte) *R
 }
 
-// An internable record can share its group names with other records.
-type internable interface{ InternGroups(*Interner) }
+// codecs holds the *Codec of each type of record. Only the initialization of this package writes it.
+var codecs = map[reflect.Type]any{}
+
+func getCodec[R any]() *Codec[R] { return codecs[reflect.TypeFor[R]()].(*Codec[R]) }
 
 // MessageBuffers holds the messages of the frequent kinds, so that encoding them allocates nothing.
 type MessageBuffers struct {
@@ -31,24 +39,31 @@ type MessageBuffers struct {
 }
 
 func newCodec[R, M any, P MessagePointer[M]](encode func(*R, *MessageBuffers) P, decode func(P) *R) Codec[R] {
-	return Codec[R]{
+	messages := &sync.Pool{New: func() any { return P(new(M)) }}
+	decodeWith := func(unmarshal func(P, []byte) error, encoded []byte) (record *R, err error) {
+		message := messages.Get().(P)
+		if err = unmarshal(message, encoded); err == nil {
+			record = decode(message)
+		}
+		*message = *new(M)
+		messages.Put(message)
+		return record, err
+	}
+	unmarshal, unmarshalStrictly := func(message P, encoded []byte) error { return message.UnmarshalVT(encoded) }, decodeInto[M, P]
+	codec := Codec[R]{
 		Section: findSection(P(new(M))),
 		Encode:  func(record *R, buffers *MessageBuffers) Message { return encode(record, buffers) },
-		NewDecoder: func(interner *Interner) func([]byte) (*R, error) {
-			decodeMessage := NewMessageDecoder[M, P]()
-			return func(encoded []byte) (*R, error) {
-				message, err := decodeMessage(encoded)
-				if err != nil {
-					return nil, err
-				}
-				record := decode(message)
-				if typed, hasGroups := any(record).(internable); hasGroups && interner != nil {
-					typed.InternGroups(interner)
-				}
-				return record, nil
+		Decode:  func(encoded []byte) (*R, error) { return decodeWith(unmarshalStrictly, encoded) },
+		decodeStored: func(encoded []byte) *R {
+			record, err := decodeWith(unmarshal, encoded)
+			if err != nil {
+				panic(fmt.Errorf("a stored %T is corrupt: %w", record, err))
 			}
+			return record
 		},
 	}
+	codecs[reflect.TypeFor[R]()] = &codec
+	return codec
 }
 
 // decodeAddress returns the invalid address unless encoded has 4 or 16 bytes.
@@ -77,7 +92,7 @@ func decodePrefix(m *storedpb.Prefix) netip.Prefix {
 }
 
 // findSection panics unless storedpb.Snapshot has a field of the type of message.
-func findSection(message Message) protowire.Number {
+func findSection(message proto.Message) protowire.Number {
 	name, fields := message.ProtoReflect().Descriptor().FullName(), new(storedpb.Snapshot).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		if field := fields.Get(index); field.Message().FullName() == name {

@@ -10,18 +10,29 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// A Message is a protobuf message of a stored format.
+// A Message is an encodable protobuf message of a stored format.
 type Message interface {
-	proto.Message
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// A MessagePointer is a pointer to the generated message M.
+type MessagePointer[M any] interface {
+	*M
+	proto.Message
+	Message
 	UnmarshalVT([]byte) error
 }
 
-// A MessagePointer is a pointer to the Message M.
-type MessagePointer[M any] interface {
-	*M
-	Message
+// An EncodedMessage is a Message that is already encoded.
+type EncodedMessage []byte
+
+// SizeVT implements Message.
+func (m *EncodedMessage) SizeVT() int { return len(*m) }
+
+// MarshalToSizedBufferVT implements Message.
+func (m *EncodedMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer, *m), nil
 }
 
 // AppendMessage appends the encoding of message.
@@ -55,7 +66,7 @@ func NewMessageDecoder[M any, P MessagePointer[M]]() func(encoded []byte) (P, er
 	}
 }
 
-func decodeInto(message Message, encoded []byte) error {
+func decodeInto[M any, P MessagePointer[M]](message P, encoded []byte) error {
 	if err := message.UnmarshalVT(encoded); err != nil {
 		return err
 	}
@@ -125,7 +136,7 @@ func (r *FieldReader) ReadNumbers(values []uint64) []uint64 {
 }
 
 // GetFieldNumber panics if message has no field with that name.
-func GetFieldNumber(message Message, name protoreflect.Name) protowire.Number {
+func GetFieldNumber(message proto.Message, name protoreflect.Name) protowire.Number {
 	return message.ProtoReflect().Descriptor().Fields().ByName(name).Number()
 }
 
@@ -154,4 +165,16 @@ func FindNumber(message []byte, fieldNumber protowire.Number) uint64 {
 	value, _ := FindField(message, fieldNumber)
 	number, _ := protowire.ConsumeVarint(value)
 	return number
+}
+
+// ListFieldsWithNumber returns the varint fields of a well-formed message that have value.
+func ListFieldsWithNumber(message []byte, value uint64) (fields []protowire.Number) {
+	for len(message) > 0 {
+		number, wireType, size := protowire.ConsumeField(message)
+		if wireType == protowire.VarintType && FindNumber(message[:size], number) == value {
+			fields = append(fields, number)
+		}
+		message = message[size:]
+	}
+	return fields
 }

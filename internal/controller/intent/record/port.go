@@ -98,9 +98,6 @@ func (p *Port) GetTableSize() int {
 	return size
 }
 
-// InternGroups modifies a port that is not stored yet.
-func (p *Port) InternGroups(interner *Interner) { p.Groups = interner.InternList(p.Groups) }
-
 // PortCodec is the stored form of a Port.
 var PortCodec = newCodec(encodePort, decodePort)
 

@@ -78,9 +78,22 @@ func (r *Rule) GetTableSize() int {
 	return RuleEntrySize + len(r.Name) + len(r.TargetGroup) + len(r.RemoteGroup)
 }
 
-// InternGroups modifies a rule that is not stored yet.
-func (r *Rule) InternGroups(interner *Interner) {
-	r.TargetGroup, r.RemoteGroup = interner.InternName(r.TargetGroup), interner.InternName(r.RemoteGroup)
+// Only a snapshot of feature level 1 tells which bound of a range of ports a rule has omitted.
+const omitsPortMin, omitsPortMax = 1, 2
+
+func (r *Rule) getFlags() byte {
+	switch {
+	case r.HasPortMin == r.HasPortMax:
+		return 0
+	case r.HasPortMax:
+		return omitsPortMin
+	default:
+		return omitsPortMax
+	}
+}
+
+func (r *Rule) setFlags(flags byte) {
+	r.HasPortMin, r.HasPortMax = flags != omitsPortMin, flags != omitsPortMax
 }
 
 // RuleCodec is the stored form of a Rule.
