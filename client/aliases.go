@@ -127,9 +127,14 @@ const (
 	PortChangeRemoved               = apitypes.PortChangeRemoved
 	PortChangeUnbound               = apitypes.PortChangeUnbound
 	PortChangeUnfenced              = apitypes.PortChangeUnfenced
+	ProtocolESP                     = apitypes.ProtocolESP
+	ProtocolGRE                     = apitypes.ProtocolGRE
 	ProtocolICMP                    = apitypes.ProtocolICMP
+	ProtocolSCTP                    = apitypes.ProtocolSCTP
+	ProtocolSyntax                  = apitypes.ProtocolSyntax
 	ProtocolTCP                     = apitypes.ProtocolTCP
 	ProtocolUDP                     = apitypes.ProtocolUDP
+	ProtocolVRRP                    = apitypes.ProtocolVRRP
 	ReasonNoQuorum                  = apitypes.ReasonNoQuorum
 	ReplicaRoleUnreachable          = apitypes.ReplicaRoleUnreachable
 	RoleAdministrator               = apitypes.RoleAdministrator
@@ -170,3 +175,12 @@ func NewTokenSecret() string { return apitypes.NewTokenSecret() }
 
 // HashTokenSecret returns the Token.SecretHash of secret.
 func HashTokenSecret(secret string) string { return apitypes.HashTokenSecret(secret) }
+
+// ParseProtocol returns the number of an IP protocol, or 0 unless text has ProtocolSyntax.
+func ParseProtocol(text string) uint8 { return apitypes.ParseProtocol(text) }
+
+// FormatProtocol returns the name of an IP protocol, or else its number. It returns "" for 0.
+func FormatProtocol(number uint8) string { return apitypes.FormatProtocol(number) }
+
+// HasPorts reports whether rules can match the ports of an IP protocol.
+func HasPorts(protocol uint8) bool { return apitypes.HasPorts(protocol) }

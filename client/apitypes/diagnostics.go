@@ -69,9 +69,11 @@ type TraceRequest struct {
 	Port            string `json:"port" doc:"Name of the sending port."`
 	SourceIP        string `json:"source_ip,omitzero" doc:"Defaults to the address of the sending port."`
 	DestinationIP   string `json:"destination_ip"`
-	Protocol        string `json:"protocol" doc:"tcp, udp or icmp."`
+	Protocol        string `json:"protocol" doc:"As in a rule."`
 	SourcePort      uint16 `json:"source_port,omitzero"`
 	DestinationPort uint16 `json:"destination_port,omitzero"`
+	ICMPType        *uint8 `json:"icmp_type,omitzero" doc:"Defaults to 8, an echo request."`
+	ICMPCode        uint8  `json:"icmp_code,omitzero"`
 }
 
 // Values of TraceResult.Verdict.

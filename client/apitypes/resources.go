@@ -88,17 +88,13 @@ type Group struct {
 	PortCount int    `json:"port_count"`
 }
 
-// Values of Rule.Direction, Rule.Action, Rule.Protocol and Rule.AddressFamily.
+// Values of Rule.Direction, Rule.Action and Rule.AddressFamily.
 const (
 	DirectionIngress = "ingress"
 	DirectionEgress  = "egress"
 
 	ActionAllow = "allow"
 	ActionDeny  = "deny"
-
-	ProtocolTCP  = "tcp"
-	ProtocolUDP  = "udp"
-	ProtocolICMP = "icmp"
 
 	AddressFamilyIPv4 = "ipv4"
 )
@@ -114,9 +110,11 @@ type Rule struct {
 	RemoteCIDR    string `json:"remote_cidr,omitempty"`
 	RemoteGroup   string `json:"remote_group,omitempty" doc:"A group of remote_network, or else of the rule's network. Excludes remote_cidr."`
 	RemoteNetwork uint64 `json:"remote_network,omitzero" doc:"Restricts the remote port to the network with this id."`
-	Protocol      string `json:"protocol,omitempty" doc:"tcp, udp or icmp."`
-	PortMin       *int   `json:"port_min,omitzero" doc:"Lowest destination port, for tcp or udp. Requires port_max."`
-	PortMax       *int   `json:"port_max,omitzero" doc:"Highest destination port, for tcp or udp. Requires port_min."`
+	Protocol      string `json:"protocol,omitempty" doc:"tcp, udp, icmp, sctp, gre, esp, vrrp, or a decimal number from 1 to 255."`
+	PortMin       *int   `json:"port_min,omitzero" doc:"Lowest destination port, for tcp, udp or sctp. Requires port_max."`
+	PortMax       *int   `json:"port_max,omitzero" doc:"Highest destination port, for tcp, udp or sctp. Requires port_min."`
+	ICMPType      *int   `json:"icmp_type,omitzero" doc:"0 to 255, for icmp."`
+	ICMPCode      *int   `json:"icmp_code,omitzero" doc:"0 to 255. Requires icmp_type."`
 	AddressFamily string `json:"address_family,omitempty" doc:"Absent means ipv4, the only supported family."`
 	ID            uint64 `json:"id,omitzero" readOnly:"true"`
 	Version       uint64 `json:"version,omitzero" readOnly:"true"`

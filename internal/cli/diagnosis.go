@@ -94,12 +94,15 @@ func printTrace(i *invocation, trace client.Trace) {
 }
 
 func (a *application) newTraceCommand() *cobra.Command {
-	var packet client.TraceRequest
+	packet := client.TraceRequest{ICMPType: new(uint8)}
 	command := newReadCommand(a, "trace PORT DESTINATION_IP", "Explain the verdict for a packet, by the desired state and on both switches",
 		func(i *invocation) (client.Trace, error) {
 			packet.Port, packet.DestinationIP, packet.Protocol = i.arguments[0], i.arguments[1], strings.ToLower(packet.Protocol)
-			if packet.Protocol != client.ProtocolICMP && !i.flags.Changed("destination-port") {
+			if client.HasPorts(client.ParseProtocol(packet.Protocol)) && !i.flags.Changed("destination-port") {
 				return client.Trace{}, errors.New("set --destination-port, or --protocol icmp")
+			}
+			if !i.flags.Changed("icmp-type") {
+				packet.ICMPType = nil // A replica of 0.3.0 refuses the field.
 			}
 			tenant, err := i.resolveTenant()
 			if err != nil {
@@ -109,9 +112,11 @@ func (a *application) newTraceCommand() *cobra.Command {
 		}, printTrace)
 	command.Example = "  fabricctl trace web-1 10.0.1.5 -t acme --destination-port 5432"
 	flags := command.Flags()
-	flags.StringVar(&packet.Protocol, "protocol", client.ProtocolTCP, "tcp, udp or icmp")
-	flags.Uint16Var(&packet.DestinationPort, "destination-port", 0, "TCP or UDP destination `port`")
-	flags.Uint16Var(&packet.SourcePort, "source-port", 0, "TCP or UDP source `port`")
+	flags.StringVar(&packet.Protocol, "protocol", client.ProtocolTCP, client.ProtocolSyntax)
+	flags.Uint8Var(packet.ICMPType, "icmp-type", 8, "ICMP `type`")
+	flags.Uint8Var(&packet.ICMPCode, "icmp-code", 0, "ICMP `code`")
+	flags.Uint16Var(&packet.DestinationPort, "destination-port", 0, "TCP, UDP or SCTP destination `port`")
+	flags.Uint16Var(&packet.SourcePort, "source-port", 0, "TCP, UDP or SCTP source `port`")
 	flags.StringVar(&packet.SourceIP, "source-ip", "", "source `address` (default: the primary address of PORT)")
 	return command
 }

@@ -54,7 +54,26 @@ func listRemoteMatches(rule namedRule) (matches []string) {
 	return matches
 }
 
+// parseOptionalByte returns nil for "".
+func parseOptionalByte(flag, text string) (*int, error) {
+	if text == "" {
+		return nil, nil
+	}
+	value, err := strconv.ParseUint(text, 10, 8)
+	if err != nil {
+		return nil, fmt.Errorf("invalid %s %q: expected a number from 0 to 255", flag, text)
+	}
+	return new(int(value)), nil
+}
+
+// formatPortRange returns the ports of rule, or its ICMP type and code.
 func formatPortRange(rule client.Rule) string {
+	if rule.ICMPCode != nil {
+		return fmt.Sprintf("type:%d,code:%d", *rule.ICMPType, *rule.ICMPCode)
+	}
+	if rule.ICMPType != nil {
+		return fmt.Sprintf("type:%d", *rule.ICMPType)
+	}
 	if rule.PortMin == nil && rule.PortMax == nil {
 		return ""
 	}
@@ -126,13 +145,16 @@ func readNetworkNames(ctx context.Context, apiClient *client.Client, tenant stri
 
 // ruleFlags holds the flags of rule put.
 type ruleFlags struct {
-	rule  policyfile.Rule
-	ports string
+	rule                      policyfile.Rule
+	ports, icmpType, icmpCode string
 }
 
 func (f *ruleFlags) completeOperation(i *invocation, operation *client.Operation) (err error) {
 	f.rule.Protocol = strings.ToLower(f.rule.Protocol)
-	if f.ports != "" {
+	var typeError, codeError error
+	f.rule.ICMPType, typeError = parseOptionalByte("--icmp-type", f.icmpType)
+	f.rule.ICMPCode, codeError = parseOptionalByte("--icmp-code", f.icmpCode)
+	if err = cmp.Or(typeError, codeError); err == nil && f.ports != "" {
 		f.rule.PortMin, f.rule.PortMax, err = parsePortRange(f.ports)
 	}
 	if err != nil || f.rule.RemoteNetwork == "" {
@@ -204,8 +226,10 @@ func (a *application) newRulePutCommand() *cobra.Command {
 	flags.StringVar(&rule.RemoteCIDR, "remote-cidr", "", "match remote addresses in this `prefix`")
 	flags.StringVar(&rule.RemoteGroup, "remote-group", "", "match remote ports in this `group` of --remote-network, or else of --network")
 	flags.StringVar(&rule.RemoteNetwork, "remote-network", "", "match remote ports in this `network`: NETWORK, TENANT/NETWORK or an id")
-	flags.StringVar(&rule.Protocol, "protocol", "", "tcp, udp or icmp")
-	flags.StringVar(&input.ports, "ports", "", "destination port `range` for tcp or udp: PORT or MIN-MAX")
+	flags.StringVar(&rule.Protocol, "protocol", "", client.ProtocolSyntax)
+	flags.StringVar(&input.icmpType, "icmp-type", "", "ICMP `type`, 0 to 255")
+	flags.StringVar(&input.icmpCode, "icmp-code", "", "ICMP `code`, 0 to 255; requires --icmp-type")
+	flags.StringVar(&input.ports, "ports", "", "destination port `range` for tcp, udp or sctp: PORT or MIN-MAX")
 	markFlagsRequired(command, "network", "direction", "priority", "action")
 	return command
 }

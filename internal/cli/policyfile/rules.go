@@ -37,6 +37,7 @@ func normalizeRule(tenant string, rule *Rule) string {
 	for _, keyword := range []*string{&rule.Direction, &rule.Action, &rule.Protocol, &rule.AddressFamily} {
 		*keyword = strings.ToLower(*keyword)
 	}
+	rule.Protocol = cmp.Or(client.FormatProtocol(client.ParseProtocol(rule.Protocol)), rule.Protocol)
 	if rule.AddressFamily == client.AddressFamilyIPv4 {
 		rule.AddressFamily = ""
 	}

@@ -41,7 +41,7 @@ interface HostPort extends Port { tenant: string }
 interface Rule {
   name: string; network: string; direction: string; priority: number; action: string;
   target_group?: string; remote_cidr?: string; remote_group?: string; remote_network?: number;
-  protocol?: string; port_min?: number; port_max?: number;
+  protocol?: string; port_min?: number; port_max?: number; icmp_type?: number; icmp_code?: number;
 }
 
 interface Peering { a: string; b: string; a_id?: number; b_id?: number; state: string }

@@ -34,7 +34,7 @@ type modelPacket struct {
 	networkID uint64
 	address   netip.Addr
 	protocol  string
-	port      int
+	port      int // For ICMP, it is 2 * type + code.
 }
 
 func listMatchingPackets(rule *apitypes.Rule, ownNetworkID uint64, packets []modelPacket) []modelPacket {
@@ -43,7 +43,8 @@ func listMatchingPackets(rule *apitypes.Rule, ownNetworkID uint64, packets []mod
 		return (rule.RemoteGroup != "" && packet.networkID != cmp.Or(rule.RemoteNetwork, ownNetworkID)) ||
 			(rule.RemoteNetwork != 0 && packet.networkID != rule.RemoteNetwork) ||
 			(rule.RemoteCIDR != "" && !remoteCIDR.Contains(packet.address)) ||
-			(rule.Protocol != "" && packet.protocol != rule.Protocol) ||
+			(rule.Protocol != "" && packet.protocol != cmp.Or(map[string]string{"6": "tcp"}[rule.Protocol], rule.Protocol)) ||
+			(rule.ICMPType != nil && packet.port/2 != *rule.ICMPType) || (rule.ICMPCode != nil && packet.port%2 != *rule.ICMPCode) ||
 			(rule.PortMin != nil && packet.port < *rule.PortMin) || (rule.PortMax != nil && packet.port > *rule.PortMax)
 	})
 }
@@ -53,8 +54,8 @@ func enumeratePackets(networkCIDRs map[uint64]string) (packets []modelPacket) {
 	for networkID, cidr := range networkCIDRs {
 		for _, text := range []string{"10.0.0.5", "10.0.0.200", "10.0.1.5", "10.0.1.200", "10.5.0.1", "192.168.0.1"} {
 			if address := netip.MustParseAddr(text); netip.MustParsePrefix(cidr).Contains(address) {
-				for index := range 15 {
-					packets = append(packets, modelPacket{networkID, address, []string{"tcp", "udp", "icmp"}[index%3], index / 3})
+				for index := range 25 {
+					packets = append(packets, modelPacket{networkID, address, []string{"tcp", "udp", "icmp", "sctp", "99"}[index%5], index / 5})
 				}
 			}
 		}
@@ -68,14 +69,18 @@ func generateSmallRule(random *rand.Rand, name string, ownID, otherID uint64) *a
 	rule := &apitypes.Rule{
 		Name: name, Network: "web", Direction: chooseValue(random, "ingress", "ingress", "ingress", "egress"),
 		Priority: chooseValue(random, 1, 1, 1, 2), Action: chooseValue(random, "allow", "deny"),
-		TargetGroup: chooseValue(random, "", "x", "y"), Protocol: chooseValue(random, "", "tcp", "tcp", "udp", "icmp"),
+		TargetGroup: chooseValue(random, "", "x", "y"), Protocol: chooseValue(random, "", "", "tcp", "6", "udp", "icmp", "icmp", "sctp", "99"),
 	}
 	if rule.RemoteGroup = chooseValue(random, "", "", "", "", "x", "y"); rule.RemoteGroup == "" {
 		rule.RemoteCIDR = chooseValue(random, "", "0.0.0.0/0", "10.0.0.0/8", "10.0.0.0/25", "10.0.0.128/25", "10.0.1.0/24",
 			"192.168.0.0/16")
 	}
 	rule.RemoteNetwork = chooseValue(random, 0, 0, ownID, otherID)
-	if rule.Protocol == "tcp" || rule.Protocol == "udp" {
+	if rule.Protocol == "icmp" {
+		if rule.ICMPType = chooseValue(random, nil, new(0), new(1)); rule.ICMPType != nil {
+			rule.ICMPCode = chooseValue(random, nil, new(0), new(1))
+		}
+	} else if rule.Protocol != "" && rule.Protocol != "99" {
 		portMin := 1 + random.IntN(3)
 		rule.PortMin, rule.PortMax = new(chooseValue(random, 0, portMin)), new(chooseValue(random, 65535, portMin+random.IntN(2)))
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client/apitypes"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func newRuleOperation(rule *apitypes.Rule) apitypes.Operation {
@@ -19,16 +20,20 @@ func generateNarrowRule(random *rand.Rand, name string, ownID, otherID uint64) *
 	rule := generateSmallRule(random, name, ownID, otherID)
 	if random.IntN(100) > 0 {
 		rule.Protocol, rule.PortMin = chooseValue(random, "tcp", "udp"), new(1+random.IntN(600))
-		rule.PortMax = new(*rule.PortMin + random.IntN(3))
+		rule.PortMax, rule.ICMPType, rule.ICMPCode = new(*rule.PortMin+random.IntN(3)), nil, nil
 	}
 	return rule
+}
+
+func overlapsICMP(a, b flowtable.ICMPMatch) bool {
+	return (!a.HasType || !b.HasType || a.Type == b.Type) && (!a.HasCode || !b.HasCode || a.Code == b.Code)
 }
 
 func scanForConflict(t *transaction, rule *Rule) (conflicting *Rule) {
 	remote, canMatch := t.getRemoteMatch(rule)
 	t.networksByID[rule.NetworkID].scanBucket(rule.GetOppositeBucket(), func(other *Rule) bool {
 		otherRemote, canOtherMatch := t.getRemoteMatch(other)
-		if canMatch && canOtherMatch && overlapsTransport(rule, other) && overlapsRemote(remote, otherRemote) {
+		if canMatch && canOtherMatch && overlapsTransport(rule, other) && overlapsICMP(rule.ICMP, other.ICMP) && overlapsRemote(remote, otherRemote) {
 			conflicting = other
 		}
 		return conflicting == nil

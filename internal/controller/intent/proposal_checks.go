@@ -174,7 +174,7 @@ func validateRule(operation *apitypes.Operation) *Error {
 	if refusal == nil {
 		return nil
 	}
-	_, parseError := parseRule(operation.Rule) // It may have a more specific cause.
+	_, parseError := parseRule(operation.Rule, MaxFeatureLevel) // It may have a more specific cause.
 	return cmp.Or(parseError, refusal)
 }
 

@@ -10,14 +10,6 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-var (
-	protocolNumbers = map[string]uint8{"": 0, apitypes.ProtocolICMP: 1, apitypes.ProtocolTCP: 6, apitypes.ProtocolUDP: 17}
-	protocolNames   = map[uint8]string{1: apitypes.ProtocolICMP, 6: apitypes.ProtocolTCP, 17: apitypes.ProtocolUDP}
-)
-
-// GetProtocolNumber returns the IP protocol number of a name that rules accept, or 0 for any other name.
-func GetProtocolNumber(name string) uint8 { return protocolNumbers[name] }
-
 // A network has no table of its rules by id. Its deletion deletes them (network_deletion.go).
 var ruleKind = &recordKind[Rule]{
 	name:  "rule",
@@ -63,7 +55,7 @@ func (t *transaction) awaitRuleMoves(previous, _ *Rule) {
 }
 
 func (t *transaction) putRule(operation *apitypes.Operation) *Error {
-	rule, err := parseRule(operation.Rule)
+	rule, err := parseRule(operation.Rule, t.FeatureLevel())
 	if err != nil {
 		return err
 	}
@@ -99,8 +91,8 @@ func (t *transaction) deleteRule(operation *apitypes.Operation) *Error {
 }
 
 // parseRule validates the fields that do not depend on the state.
-func parseRule(input *apitypes.Rule) (*Rule, *Error) {
-	protocol, isKnownProtocol := protocolNumbers[input.Protocol]
+func parseRule(input *apitypes.Rule, featureLevel int) (*Rule, *Error) {
+	protocol, protocolError := parseRuleProtocol(input.Protocol, featureLevel)
 	rule := &Rule{
 		Name: input.Name, Priority: uint16(input.Priority),
 		Egress: input.Direction == apitypes.DirectionEgress, Allow: input.Action == apitypes.ActionAllow,
@@ -113,8 +105,8 @@ func parseRule(input *apitypes.Rule) (*Rule, *Error) {
 		err = syntax.NewInvalidError("rule.direction", input.Direction, "ingress or egress")
 	case !rule.Allow && input.Action != apitypes.ActionDeny:
 		err = syntax.NewInvalidError("rule.action", input.Action, "allow or deny")
-	case !isKnownProtocol:
-		err = syntax.NewInvalidError("rule.protocol", input.Protocol, "tcp, udp or icmp")
+	case protocolError != nil:
+		err = protocolError
 	case input.AddressFamily != "" && input.AddressFamily != apitypes.AddressFamilyIPv4:
 		err = syntax.NewInvalidError("rule.address_family", input.AddressFamily, apitypes.AddressFamilyIPv4)
 	case input.RemoteCIDR != "" && input.RemoteGroup != "":
@@ -128,25 +120,7 @@ func parseRule(input *apitypes.Rule) (*Rule, *Error) {
 		syntax.ValidateRange("rule.priority", input.Priority, 1, math.MaxInt16),
 		syntax.ValidateOptionalName("rule.target_group", input.TargetGroup),
 		syntax.ValidateOptionalName("rule.remote_group", input.RemoteGroup),
-		setPortRange(rule, input),
-	)
-}
-
-func setPortRange(rule *Rule, input *apitypes.Rule) *Error {
-	portMin, portMax := 0, math.MaxUint16
-	rule.HasPortMin, rule.HasPortMax = input.PortMin != nil, input.PortMax != nil
-	if rule.HasPortMin {
-		portMin = *input.PortMin
-	}
-	if rule.HasPortMax {
-		portMax = *input.PortMax
-	}
-	rule.PortMin, rule.PortMax = uint16(portMin), uint16(portMax)
-	if (rule.HasPortMin || rule.HasPortMax) && input.Protocol != apitypes.ProtocolTCP && input.Protocol != apitypes.ProtocolUDP {
-		return syntax.NewInvalidError("rule.protocol", input.Protocol, "tcp or udp, because the rule has port_min or port_max")
-	}
-	return cmp.Or(
-		syntax.ValidateRange("rule.port_min", portMin, 0, math.MaxUint16),
-		syntax.ValidateRange("rule.port_max", portMax, max(portMin, 1), math.MaxUint16),
+		setPortRange(rule, input, featureLevel),
+		setICMPMatch(rule, input),
 	)
 }

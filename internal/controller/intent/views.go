@@ -63,7 +63,7 @@ func (s *State) formatRule(_ Actor, rule *Rule) apitypes.Rule {
 		ID: rule.ID, Version: rule.Version, Name: rule.Name, Network: s.networksByID[rule.NetworkID].Name,
 		Direction: apitypes.DirectionIngress, Priority: int(rule.Priority), Action: apitypes.ActionDeny,
 		TargetGroup: rule.TargetGroup, RemoteGroup: rule.RemoteGroup, RemoteNetwork: rule.RemoteNetworkID,
-		Protocol: protocolNames[rule.Protocol],
+		Protocol: apitypes.FormatProtocol(rule.Protocol),
 	}
 	if rule.Egress {
 		result.Direction = apitypes.DirectionEgress
@@ -76,6 +76,12 @@ func (s *State) formatRule(_ Actor, rule *Rule) apitypes.Rule {
 	}
 	if rule.HasPortMin || rule.HasPortMax {
 		result.PortMin, result.PortMax = new(int(rule.PortMin)), new(int(rule.PortMax))
+	}
+	if rule.ICMP.HasType {
+		result.ICMPType = new(int(rule.ICMP.Type))
+	}
+	if rule.ICMP.HasCode {
+		result.ICMPCode = new(int(rule.ICMP.Code))
 	}
 	return result
 }

@@ -1,8 +1,11 @@
 package datapath
 
 import (
+	"net/netip"
 	"testing"
 
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/testutil"
@@ -102,4 +105,43 @@ func TestConnectionsFollowMigration(t *testing.T) {
 	f.putEntries(f.client.Encode())
 	f.hosts[1].injectFrame(f.server, earlyReply)
 	f.hosts[2].requireDelivery(f.client, earlyReply)
+}
+
+func TestRulesMatchICMPTypesAndCodes(t *testing.T) {
+	f := startFixture(t)
+	buildMessage := func(flow datapathtest.Flow, icmpType, code uint8) []byte {
+		return flow.BuildIPv4(layers.IPProtocolICMPv4, &layers.ICMPv4{TypeCode: layers.CreateICMPv4TypeCode(icmpType, code), Id: 7}, nil)
+	}
+	echo, unreachable := datapathtest.NewIngressRule(2, packet.ProtocolICMP, 0), datapathtest.NewIngressRule(3, packet.ProtocolICMP, 0)
+	echo.ICMP, echo.RemoteCIDR = flowtable.ICMPMatch{HasType: true, Type: packet.ICMPEchoRequest}, netip.MustParsePrefix("10.0.0.2/32")
+	unreachable.ICMP = flowtable.ICMPMatch{HasType: true, Type: packet.ICMPDestinationUnreachable, HasCode: true, Code: 4}
+	f.putEntries(echo.Encode(), unreachable.Encode())
+	reply := buildMessage(f.reply, packet.ICMPEchoReply, 0)
+	require.False(t, f.isDelivered(f.server, reply))
+	require.True(t, f.isDelivered(f.client, buildMessage(f.request, packet.ICMPEchoRequest, 0)))
+	require.True(t, f.isDelivered(f.server, reply))
+	require.False(t, f.isDelivered(f.client, buildMessage(f.request, packet.ICMPEchoReply, 0)))
+	require.False(t, f.isDelivered(f.server, buildMessage(f.reply, packet.ICMPEchoRequest, 0)))
+	require.True(t, f.isDelivered(f.client, buildMessage(f.request, packet.ICMPDestinationUnreachable, 4)))
+	require.False(t, f.isDelivered(f.client, buildMessage(f.request, packet.ICMPDestinationUnreachable, 3)))
+	require.False(t, f.isDelivered(f.client, buildMessage(f.request, 13, 4)))
+	f.revokeRule(echo)
+	require.False(t, f.isDelivered(f.server, reply))
+}
+
+func TestRulesMatchOtherProtocols(t *testing.T) {
+	f := startFixture(t)
+	buildPacket := func(flow datapathtest.Flow, protocol layers.IPProtocol, sourcePort, destinationPort uint8) []byte {
+		return flow.BuildIPv4(protocol, gopacket.Payload{0, sourcePort, 0, destinationPort}, nil)
+	}
+	esp, sctp := datapathtest.NewIngressRule(2, uint8(layers.IPProtocolESP), 0), datapathtest.NewIngressRule(3, packet.ProtocolSCTP, allowedPort)
+	esp.RemoteCIDR = netip.MustParsePrefix("10.0.0.2/32")
+	f.putEntries(esp.Encode(), sctp.Encode())
+	for _, protocol := range []layers.IPProtocol{layers.IPProtocolESP, layers.IPProtocolSCTP} {
+		require.False(t, f.isDelivered(f.server, buildPacket(f.reply, protocol, allowedPort, 1)))
+		require.True(t, f.isDelivered(f.client, buildPacket(f.request, protocol, 1, allowedPort)))
+		require.True(t, f.isDelivered(f.server, buildPacket(f.reply, protocol, allowedPort, 1)))
+	}
+	require.False(t, f.isDelivered(f.client, buildPacket(f.request, layers.IPProtocolSCTP, 1, deniedPort)))
+	require.False(t, f.isDelivered(f.client, buildPacket(f.request, layers.IPProtocolGRE, 1, allowedPort)))
 }

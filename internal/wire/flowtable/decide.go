@@ -15,8 +15,9 @@ type Flow struct {
 	DestinationPortID       uint64
 	SourceIP, DestinationIP netip.Addr
 	Protocol                uint8
-	// SourcePort and DestinationPort are ignored unless Protocol is TCP or UDP.
+	// SourcePort and DestinationPort are ignored unless Protocol is TCP, UDP or SCTP, and the last two unless it is ICMP.
 	SourcePort, DestinationPort uint16
+	ICMPType, ICMPCode          uint8
 }
 
 // DropReason says why a table does not forward a packet.

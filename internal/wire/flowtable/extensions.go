@@ -21,8 +21,13 @@ const (
 // maxEarlierBindingCount bounds Port.EarlierBindings.
 const maxEarlierBindingCount = 8
 
-// tagRemoteGroupInRemoteNetwork is the tag of a rule's extension without a value.
-const tagRemoteGroupInRemoteNetwork = 1
+// The tags of a rule's extensions.
+const (
+	tagRemoteGroupInRemoteNetwork = iota + 1 // It has no value.
+	// These need feature level 4.
+	tagICMPType
+	tagICMPCode
+)
 
 // readTag consumes tag if it is next. An unknown or misplaced tag stays in the input, where finish finds it.
 func (d *decoder) readTag(tag byte) bool {

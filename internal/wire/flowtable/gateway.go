@@ -35,10 +35,10 @@ func (t *Table) IsGateway(networkID uint64, address netip.Addr) bool {
 	return false
 }
 
-// TraceFlow is Decide for a diagnosis, in which ICMP means an echo request. It also sets IsGatewayPing.
+// TraceFlow is Decide for a diagnosis. It also sets IsGatewayPing.
 func (t *Table) TraceFlow(flow *Flow) Decision {
 	decision := t.Decide(flow)
 	decision.IsGatewayPing = decision.NextHop == NextHopService && decision.Drop == DropNoDestination && flow.Protocol == protocolICMP &&
-		flow.DestinationIP != broadcastIP
+		flow.ICMPType == ICMPEchoRequest && flow.DestinationIP != broadcastIP
 	return decision
 }

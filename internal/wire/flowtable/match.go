@@ -15,13 +15,33 @@ const (
 	MatchFieldCount
 )
 
-// noPort is the destination port of the protocols other than TCP and UDP. No port range includes it.
-const noPort = 1 << 16
+// The values of portField above every port range.
+const (
+	noPort = 1 << 16
+	// An ICMP message has firstICMPValue + 256 * type + code. A field of its own would slow the classifier for all rules.
+	firstICMPValue = 2 << 16
+)
+
+func getICMPValue(icmpType, code uint8) uint32 {
+	return firstICMPValue | uint32(icmpType)<<8 | uint32(code)
+}
+
+// getReverse returns the match fields of the flow that would have opened the connection that flow answers.
+func (f *Flow) getReverse() Flow {
+	reverse := Flow{SourceIP: f.DestinationIP, DestinationIP: f.SourceIP, Protocol: f.Protocol, DestinationPort: f.SourcePort, ICMPType: ICMPEchoRequest}
+	if f.ICMPType == icmpEchoReply || f.ICMPType == ICMPEchoRequest {
+		reverse.ICMPCode = f.ICMPCode
+	}
+	return reverse
+}
 
 func getPacketFields(flow *Flow, remoteIP netip.Addr) [MatchFieldCount]uint32 {
-	port := uint32(flow.DestinationPort)
-	if flow.Protocol != protocolTCP && flow.Protocol != protocolUDP {
-		port = noPort
+	port := uint32(noPort)
+	switch flow.Protocol {
+	case protocolTCP, protocolUDP, protocolSCTP:
+		port = uint32(flow.DestinationPort)
+	case protocolICMP:
+		port = getICMPValue(flow.ICMPType, flow.ICMPCode)
 	}
 	return [...]uint32{portField: port, protocolField: uint32(flow.Protocol), addressField: uint32(getAddressKey(remoteIP))}
 }
@@ -39,6 +59,11 @@ func (r *Rule) GetBounds() [MatchFieldCount]Bounds {
 	bounds := [...]Bounds{unbounded, unbounded, unbounded}
 	if r.PortMax != 0 {
 		bounds[portField] = Bounds{uint32(r.PortMin), uint32(r.PortMax)}
+	}
+	if icmp := r.ICMP; icmp.HasCode {
+		bounds[portField] = Bounds{getICMPValue(icmp.Type, icmp.Code), getICMPValue(icmp.Type, icmp.Code)}
+	} else if icmp.HasType {
+		bounds[portField] = Bounds{getICMPValue(icmp.Type, 0), getICMPValue(icmp.Type, math.MaxUint8)}
 	}
 	if r.Protocol != 0 {
 		bounds[protocolField] = Bounds{uint32(r.Protocol), uint32(r.Protocol)}
@@ -115,5 +140,5 @@ type RuleMatch struct {
 
 func (r *indexedRule) getMatch() RuleMatch {
 	_, fields := r.entry.open()
-	return RuleMatch{Action: r.action, RuleID: r.id, Name: fields.readString(), Priority: r.priority, HasPortRange: r.bounds[portField] != unbounded}
+	return RuleMatch{Action: r.action, RuleID: r.id, Name: fields.readString(), Priority: r.priority, HasPortRange: r.bounds[portField].upper < noPort}
 }

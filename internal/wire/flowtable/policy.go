@@ -15,7 +15,7 @@ func (t *Table) applyPolicy(flow *Flow, decision *Decision) {
 	defer source.release()
 	destination.addEndpoint(&decision.Destination)
 	defer destination.release()
-	reverse := Flow{SourceIP: flow.DestinationIP, DestinationIP: flow.SourceIP, Protocol: flow.Protocol, DestinationPort: flow.SourcePort}
+	reverse := flow.getReverse()
 	decision.Verdict = t.evaluateRules(source, destination, flow, &decision.ScannedRuleCount)
 	decision.ReverseAllowed = t.evaluateRules(destination, source, &reverse, &decision.ScannedRuleCount).IsAllowed()
 	if IsSharedID(decision.Source.ID) {

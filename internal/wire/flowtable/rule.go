@@ -43,12 +43,27 @@ const (
 	IPv6 Family = 6
 )
 
-// The IP protocols that have port numbers.
+// The IP protocols that a table treats specially.
 const (
 	protocolICMP = 1
 	protocolTCP  = 6
 	protocolUDP  = 17
+	protocolSCTP = 132
 )
+
+// The ICMP types of a tracked connection.
+const (
+	icmpEchoReply   = 0
+	ICMPEchoRequest = 8
+)
+
+// An ICMPMatch selects ICMP messages. HasCode requires HasType.
+type ICMPMatch struct {
+	HasType bool  `json:"has_type"`
+	Type    uint8 `json:"type"`
+	HasCode bool  `json:"has_code"`
+	Code    uint8 `json:"code"`
+}
 
 // A Rule entry is one prioritized access rule. The match fields after Family
 // match everything when they are zero.
@@ -66,8 +81,9 @@ type Rule struct {
 	RemoteNetworkID uint64       `json:"remote_network_id,omitzero"`
 	Protocol        uint8        `json:"protocol,omitzero"`
 	// PortMin and PortMax are an inclusive destination port range.
-	PortMin uint16 `json:"port_min,omitzero"`
-	PortMax uint16 `json:"port_max,omitzero"`
+	PortMin uint16    `json:"port_min,omitzero"`
+	PortMax uint16    `json:"port_max,omitzero"`
+	ICMP    ICMPMatch `json:"icmp,omitzero"`
 
 	IsRemoteGroupInRemoteNetwork bool `json:"remote_group_in_remote_network,omitzero"`
 }
@@ -85,6 +101,12 @@ func (r Rule) Encode() Entry {
 	}
 	if r.IsRemoteGroupInRemoteNetwork {
 		buffer = append(buffer, tagRemoteGroupInRemoteNetwork)
+	}
+	if r.ICMP.HasType {
+		buffer = binary.AppendUvarint(append(buffer, tagICMPType), uint64(r.ICMP.Type))
+	}
+	if r.ICMP.HasCode {
+		buffer = binary.AppendUvarint(append(buffer, tagICMPCode), uint64(r.ICMP.Code))
 	}
 	return Entry(buffer)
 }
@@ -106,6 +128,15 @@ func (d *decoder) readRule(id uint64) Rule {
 		PortMax:         d.readUint16(),
 	}
 	rule.IsRemoteGroupInRemoteNetwork = d.readTag(tagRemoteGroupInRemoteNetwork)
+	if rule.ICMP.HasType = d.readTag(tagICMPType); rule.ICMP.HasType {
+		rule.ICMP.Type = uint8(d.readBounded(math.MaxUint8))
+		if rule.ICMP.HasCode = d.readTag(tagICMPCode); rule.ICMP.HasCode {
+			rule.ICMP.Code = uint8(d.readBounded(math.MaxUint8))
+		}
+		if rule.Protocol != protocolICMP || rule.PortMax != 0 {
+			d.fail("a rule with an ICMP type has another protocol, or ports")
+		}
+	}
 	if rule.Family != IPv4 && rule.Family != IPv6 {
 		d.fail("address family is not 4 or 6")
 	}

@@ -16,7 +16,7 @@ func DecideByScan(hostID uint64, flow *Flow, sets ...*EntrySet) Decision {
 	defer source.release()
 	destination.addEndpoint(&decision.Destination)
 	defer destination.release()
-	reverse := Flow{Protocol: flow.Protocol, DestinationPort: flow.SourcePort}
+	reverse := flow.getReverse()
 	var queries [2][]ruleQuery
 	queries[Egress] = []ruleQuery{
 		{getPacketFields(flow, flow.DestinationIP), source, destination},

@@ -1527,8 +1527,11 @@ type Flow struct {
 	Protocol          uint32                 `protobuf:"varint,7,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	SourcePort        uint32                 `protobuf:"varint,8,opt,name=source_port,json=sourcePort,proto3" json:"source_port,omitempty"`
 	DestinationPort   uint32                 `protobuf:"varint,9,opt,name=destination_port,json=destinationPort,proto3" json:"destination_port,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Absent for an echo request.
+	IcmpType      *uint32 `protobuf:"varint,10,opt,name=icmp_type,json=icmpType,proto3,oneof" json:"icmp_type,omitempty"`
+	IcmpCode      uint32  `protobuf:"varint,11,opt,name=icmp_code,json=icmpCode,proto3" json:"icmp_code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Flow) Reset() {
@@ -1620,6 +1623,20 @@ func (x *Flow) GetSourcePort() uint32 {
 func (x *Flow) GetDestinationPort() uint32 {
 	if x != nil {
 		return x.DestinationPort
+	}
+	return 0
+}
+
+func (x *Flow) GetIcmpType() uint32 {
+	if x != nil && x.IcmpType != nil {
+		return *x.IcmpType
+	}
+	return 0
+}
+
+func (x *Flow) GetIcmpCode() uint32 {
+	if x != nil {
+		return x.IcmpCode
 	}
 	return 0
 }
@@ -2280,7 +2297,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.fabric.protocol.DiagnosticKindR\x04kind\x12E\n" +
 	"\x0eknown_segments\x18\x03 \x03(\v2\x1e.fabric.protocol.SegmentDigestR\rknownSegments\x12)\n" +
 	"\x04flow\x18\x04 \x01(\v2\x15.fabric.protocol.FlowR\x04flow\x12%\n" +
-	"\x0etunnel_address\x18\x05 \x01(\tR\rtunnelAddress\"\xcc\x02\n" +
+	"\x0etunnel_address\x18\x05 \x01(\tR\rtunnelAddress\"\x99\x03\n" +
 	"\x04Flow\x12$\n" +
 	"\x0esource_port_id\x18\x01 \x01(\x04R\fsourcePortId\x12\x1d\n" +
 	"\n" +
@@ -2292,7 +2309,12 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\bprotocol\x18\a \x01(\rR\bprotocol\x12\x1f\n" +
 	"\vsource_port\x18\b \x01(\rR\n" +
 	"sourcePort\x12)\n" +
-	"\x10destination_port\x18\t \x01(\rR\x0fdestinationPort\"\xc5\x01\n" +
+	"\x10destination_port\x18\t \x01(\rR\x0fdestinationPort\x12 \n" +
+	"\ticmp_type\x18\n" +
+	" \x01(\rH\x00R\bicmpType\x88\x01\x01\x12\x1b\n" +
+	"\ticmp_code\x18\v \x01(\rR\bicmpCodeB\f\n" +
+	"\n" +
+	"_icmp_type\"\xc5\x01\n" +
 	"\bDecision\x12\x1f\n" +
 	"\vdrop_reason\x18\x01 \x01(\tR\n" +
 	"dropReason\x12.\n" +
@@ -2428,6 +2450,7 @@ func file_internal_wire_protocol_stream_proto_init() {
 	if File_internal_wire_protocol_stream_proto != nil {
 		return
 	}
+	file_internal_wire_protocol_stream_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

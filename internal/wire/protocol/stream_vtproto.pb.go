@@ -1366,6 +1366,16 @@ func (m *Flow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IcmpCode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IcmpCode))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.IcmpType != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IcmpType))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.DestinationPort != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DestinationPort))
 		i--
@@ -2417,6 +2427,12 @@ func (m *Flow) SizeVT() (n int) {
 	}
 	if m.DestinationPort != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DestinationPort))
+	}
+	if m.IcmpType != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IcmpType))
+	}
+	if m.IcmpCode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IcmpCode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6172,6 +6188,45 @@ func (m *Flow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DestinationPort |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IcmpType", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IcmpType = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IcmpCode", wireType)
+			}
+			m.IcmpCode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IcmpCode |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

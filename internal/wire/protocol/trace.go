@@ -16,6 +16,7 @@ func NewTraceRequest(flow *flowtable.Flow) *DiagnosticRequest {
 		TunnelSource: flow.TunnelSource.AsSlice(), DestinationPortId: flow.DestinationPortID,
 		SourceIp: flow.SourceIP.AsSlice(), DestinationIp: flow.DestinationIP.AsSlice(),
 		Protocol: uint32(flow.Protocol), SourcePort: uint32(flow.SourcePort), DestinationPort: uint32(flow.DestinationPort),
+		IcmpType: new(uint32(flow.ICMPType)), IcmpCode: uint32(flow.ICMPCode),
 	}}
 }
 
@@ -25,7 +26,10 @@ func AnswerTraceRequest(table *flowtable.Table, request *DiagnosticRequest) *Dia
 	flow := flowtable.Flow{
 		SourcePortID: fields.GetSourcePortId(), DestinationPortID: fields.GetDestinationPortId(),
 		Protocol: uint8(fields.GetProtocol()), SourcePort: uint16(fields.GetSourcePort()),
-		DestinationPort: uint16(fields.GetDestinationPort()),
+		DestinationPort: uint16(fields.GetDestinationPort()), ICMPType: flowtable.ICMPEchoRequest, ICMPCode: uint8(fields.GetIcmpCode()),
+	}
+	if fields != nil && fields.IcmpType != nil {
+		flow.ICMPType = uint8(fields.GetIcmpType())
 	}
 	copy(flow.SourceMAC[:], fields.GetSourceMac())
 	flow.TunnelSource, _ = netip.AddrFromSlice(fields.GetTunnelSource())

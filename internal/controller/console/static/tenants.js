@@ -126,7 +126,10 @@ function describeRemote(rule, remoteNetwork) {
 }
 
 /** @param {Rule} rule */
-function describeProtocol({ protocol = "any", port_min: min = 0, port_max: max = 65535 }) {
+function describeProtocol({ protocol = "any", port_min: min = 0, port_max: max = 65535, icmp_type: type, icmp_code: code }) {
+  if (type !== undefined) {
+    return code === undefined ? `${protocol} type ${type}` : `${protocol} type ${type} code ${code}`;
+  }
   if (min === 0 && max === 65535) {
     return protocol;
   }

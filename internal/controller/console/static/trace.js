@@ -6,6 +6,8 @@ import { formatError, formatNumber } from "./format.js";
 import { createTable } from "./table.js";
 
 const MAX_PORT = 65535;
+const PROTOCOLS_WITH_PORTS = ["tcp", "udp", "sctp"];
+const PROTOCOLS = [...PROTOCOLS_WITH_PORTS, "icmp", "gre", "esp", "vrrp"];
 
 /** @type {Record<string, Severity | undefined>} */
 const SEVERITY_BY_VERDICT = { deliver: "ok", drop: "error" };
@@ -24,7 +26,7 @@ export async function renderTrace({ identity, query }) {
    * @param {Record<string, string | number>} attributes
    */
   const createInput = (name, attributes = { required: "" }) => createElement("input", { name, value: initial[name] ?? "", ...attributes });
-  const protocol = createElement("select", { name: "protocol" }, ...["tcp", "udp", "icmp"].map((name) => createElement("option", {}, name)));
+  const protocol = createElement("select", { name: "protocol" }, ...PROTOCOLS.map((name) => createElement("option", {}, name)));
   protocol.value = initial.protocol;
 
   const output = createElement("div", { id: "trace-result" }, initial.destination_ip ? await runTrace(initial) : "");
@@ -50,7 +52,7 @@ export async function renderTrace({ identity, query }) {
 /** @param {Record<string, string>} values */
 async function runTrace(values) {
   try {
-    const destinationPort = values.protocol === "icmp" ? undefined : parsePort(values.destination_port);
+    const destinationPort = PROTOCOLS_WITH_PORTS.includes(values.protocol) ? parsePort(values.destination_port) : undefined;
     const packet = `${values.tenant}/${values.port} to ${values.destination_ip}, ${values.protocol}`;
     const title = destinationPort === undefined ? `Verdict for ${packet}` : `Verdict for ${packet} port ${destinationPort}`;
     return createVerdictSection(title, await callApi(["tenants", values.tenant, "trace"], {

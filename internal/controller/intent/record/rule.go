@@ -25,6 +25,7 @@ type Rule struct {
 	Egress, Allow          bool
 	IPVersion              uint8
 	Protocol               uint8 // IP protocol number; 0 matches every protocol.
+	ICMP                   flowtable.ICMPMatch
 
 	MovedVersion uint64 // The last version at feature level 2 that changed NetworkID, or 0.
 	// PeerCIDR is the CIDR of the remote network if another tenant owns it. It is invalid at feature level 1.
@@ -55,7 +56,7 @@ func (r *Rule) ToEntry() flowtable.Rule {
 	entry := flowtable.Rule{
 		ID: r.ID, Name: r.Name, Direction: flowtable.Ingress, Priority: r.Priority, Action: flowtable.Deny,
 		Family: flowtable.Family(r.IPVersion), TargetGroup: r.TargetGroup, RemoteGroup: r.RemoteGroup,
-		RemoteCIDR: r.RemoteCIDR, RemoteNetworkID: r.RemoteNetworkID, Protocol: r.Protocol,
+		RemoteCIDR: r.RemoteCIDR, RemoteNetworkID: r.RemoteNetworkID, Protocol: r.Protocol, ICMP: r.ICMP,
 		IsRemoteGroupInRemoteNetwork: r.RemoteGroup != "" && r.GetRemoteGroupNetworkID() != r.NetworkID,
 	}
 	if r.Egress {
@@ -112,6 +113,12 @@ func encodeRule(r *Rule, buffers *MessageBuffers) *storedpb.Rule {
 		message.PortRange = &buffers.portRange
 		message.PortRange.Min, message.PortRange.Max = uint32(r.PortMin), uint32(r.PortMax)
 	}
+	if r.ICMP.HasType {
+		message.IcmpType = uint32(r.ICMP.Type) + 1
+	}
+	if r.ICMP.HasCode {
+		message.IcmpCode = uint32(r.ICMP.Code) + 1
+	}
 	return message
 }
 
@@ -125,6 +132,12 @@ func decodeRule(m *storedpb.Rule) *Rule {
 	if m.PortRange != nil {
 		rule.PortMin, rule.PortMax = uint16(m.PortRange.Min), uint16(m.PortRange.Max)
 		rule.HasPortMin, rule.HasPortMax = true, true
+	}
+	if m.IcmpType != 0 {
+		rule.ICMP.HasType, rule.ICMP.Type = true, uint8(m.IcmpType-1)
+	}
+	if m.IcmpCode != 0 {
+		rule.ICMP.HasCode, rule.ICMP.Code = true, uint8(m.IcmpCode-1)
 	}
 	return rule
 }

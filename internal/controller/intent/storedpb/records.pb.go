@@ -799,13 +799,16 @@ type Rule struct {
 	RemoteCidr      *Prefix                `protobuf:"bytes,8,opt,name=remote_cidr,json=remoteCidr,proto3" json:"remote_cidr,omitempty"`
 	Priority        uint32                 `protobuf:"varint,9,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Absent if the rule matches every port.
-	PortRange     *PortRange `protobuf:"bytes,10,opt,name=port_range,json=portRange,proto3" json:"port_range,omitempty"`
-	Egress        bool       `protobuf:"varint,11,opt,name=egress,proto3" json:"egress,omitempty"`
-	Allow         bool       `protobuf:"varint,12,opt,name=allow,proto3" json:"allow,omitempty"`
-	IpVersion     uint32     `protobuf:"varint,13,opt,name=ip_version,json=ipVersion,proto3" json:"ip_version,omitempty"`
-	Protocol      uint32     `protobuf:"varint,14,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	MovedVersion  uint64     `protobuf:"varint,15,opt,name=moved_version,json=movedVersion,proto3" json:"moved_version,omitempty"`
-	PeerCidr      *Prefix    `protobuf:"bytes,16,opt,name=peer_cidr,json=peerCidr,proto3" json:"peer_cidr,omitempty"`
+	PortRange    *PortRange `protobuf:"bytes,10,opt,name=port_range,json=portRange,proto3" json:"port_range,omitempty"`
+	Egress       bool       `protobuf:"varint,11,opt,name=egress,proto3" json:"egress,omitempty"`
+	Allow        bool       `protobuf:"varint,12,opt,name=allow,proto3" json:"allow,omitempty"`
+	IpVersion    uint32     `protobuf:"varint,13,opt,name=ip_version,json=ipVersion,proto3" json:"ip_version,omitempty"`
+	Protocol     uint32     `protobuf:"varint,14,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	MovedVersion uint64     `protobuf:"varint,15,opt,name=moved_version,json=movedVersion,proto3" json:"moved_version,omitempty"`
+	PeerCidr     *Prefix    `protobuf:"bytes,16,opt,name=peer_cidr,json=peerCidr,proto3" json:"peer_cidr,omitempty"`
+	// One more than the value, or 0 if the rule matches every value.
+	IcmpType      uint32 `protobuf:"varint,17,opt,name=icmp_type,json=icmpType,proto3" json:"icmp_type,omitempty"`
+	IcmpCode      uint32 `protobuf:"varint,18,opt,name=icmp_code,json=icmpCode,proto3" json:"icmp_code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +953,20 @@ func (x *Rule) GetPeerCidr() *Prefix {
 		return x.PeerCidr
 	}
 	return nil
+}
+
+func (x *Rule) GetIcmpType() uint32 {
+	if x != nil {
+		return x.IcmpType
+	}
+	return 0
+}
+
+func (x *Rule) GetIcmpCode() uint32 {
+	if x != nil {
+		return x.IcmpCode
+	}
+	return 0
 }
 
 type Peering struct {
@@ -1392,7 +1409,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x1amax_concurrent_connections\x18\x0f \x01(\x04R\x18maxConcurrentConnections\x12(\n" +
 	"\x10earlier_host_ids\x18\x10 \x03(\x04R\x0eearlierHostIds\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x11 \x01(\x04R\tmoveCount\"\xa4\x04\n" +
+	"move_count\x18\x11 \x01(\x04R\tmoveCount\"\xde\x04\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1414,7 +1431,9 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"ip_version\x18\r \x01(\rR\tipVersion\x12\x1a\n" +
 	"\bprotocol\x18\x0e \x01(\rR\bprotocol\x12#\n" +
 	"\rmoved_version\x18\x0f \x01(\x04R\fmovedVersion\x122\n" +
-	"\tpeer_cidr\x18\x10 \x01(\v2\x15.fabric.stored.PrefixR\bpeerCidr\"\x8d\x01\n" +
+	"\tpeer_cidr\x18\x10 \x01(\v2\x15.fabric.stored.PrefixR\bpeerCidr\x12\x1b\n" +
+	"\ticmp_type\x18\x11 \x01(\rR\bicmpType\x12\x1b\n" +
+	"\ticmp_code\x18\x12 \x01(\rR\bicmpCode\"\x8d\x01\n" +
 	"\aPeering\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\f\n" +

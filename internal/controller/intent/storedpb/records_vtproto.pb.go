@@ -809,6 +809,20 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IcmpCode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IcmpCode))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.IcmpType != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IcmpType))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.PeerCidr != nil {
 		size, err := m.PeerCidr.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1624,6 +1638,12 @@ func (m *Rule) SizeVT() (n int) {
 	if m.PeerCidr != nil {
 		l = m.PeerCidr.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IcmpType != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IcmpType))
+	}
+	if m.IcmpCode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IcmpCode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4311,6 +4331,44 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IcmpType", wireType)
+			}
+			m.IcmpType = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IcmpType |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IcmpCode", wireType)
+			}
+			m.IcmpCode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IcmpCode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package diagnostics
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -100,11 +101,12 @@ func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, r
 
 func parseFlow(request client.TraceRequest) (flow flowtable.Flow, err error) {
 	flow = flowtable.Flow{
-		Protocol:   intent.GetProtocolNumber(strings.ToLower(request.Protocol)),
+		Protocol:   client.ParseProtocol(strings.ToLower(request.Protocol)),
 		SourcePort: request.SourcePort, DestinationPort: request.DestinationPort,
+		ICMPType: *cmp.Or(request.ICMPType, new(uint8(flowtable.ICMPEchoRequest))), ICMPCode: request.ICMPCode,
 	}
 	if flow.Protocol == 0 {
-		return flow, newFieldError("protocol", request.Protocol, "tcp, udp or icmp")
+		return flow, newFieldError("protocol", request.Protocol, client.ProtocolSyntax)
 	}
 	if flow.DestinationIP, err = parseIPv4("destination_ip", request.DestinationIP); err == nil && request.SourceIP != "" {
 		flow.SourceIP, err = parseIPv4("source_ip", request.SourceIP)

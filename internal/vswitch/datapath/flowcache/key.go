@@ -24,6 +24,9 @@ type wideKey [2]packet.Address
 func (p *packedKey) pack(key *Key) {
 	last := uint64(key.SourcePort) | uint64(key.DestinationPort)<<16 |
 		uint64(binary.LittleEndian.Uint16(key.SourceMAC[4:]))<<32 | uint64(key.Protocol)<<48
+	if key.Protocol == packet.ProtocolICMP { // No decision reads its DestinationPort.
+		last = last&^(0xffff<<16) | uint64(key.ICMPType)<<24 | uint64(key.ICMPCode)<<16
+	}
 	if key.IsTunnel {
 		last |= tunnelFlag
 	}

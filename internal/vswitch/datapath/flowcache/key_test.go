@@ -2,6 +2,7 @@ package flowcache
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,11 +15,14 @@ import (
 func TestEveryBitOfKeySelectsAnotherEntry(t *testing.T) {
 	ipv4, ipv6 := packet.MapIPv4([4]byte{}), packet.Address{}
 	for _, tuple := range []packet.Tuple{{SourceIP: ipv4, DestinationIP: ipv4}, {SourceIP: ipv6, DestinationIP: ipv6}} {
-		requireDistinctEntries(t, Key{Tuple: tuple})
+		requireDistinctEntries(t, Key{Tuple: tuple}, "ICMPType", "ICMPCode")
+		tuple.Protocol = packet.ProtocolICMP
+		requireDistinctEntries(t, Key{Tuple: tuple}, "DestinationPort") // It equals SourcePort.
 	}
 }
 
-func requireDistinctEntries(t *testing.T, base Key) {
+// requireDistinctEntries skips the fields that the protocol of base does not have.
+func requireDistinctEntries(t *testing.T, base Key, absentFields ...string) {
 	table, cache, key := flowtable.NewTable(1), New(1024), base
 	defer cache.Close()
 	cache.Lookup(table, &key)
@@ -33,8 +37,10 @@ func requireDistinctEntries(t *testing.T, base Key) {
 	visit = func(value reflect.Value) {
 		switch value.Kind() {
 		case reflect.Struct:
-			for _, field := range value.Fields() {
-				visit(field)
+			for description, field := range value.Fields() {
+				if !slices.Contains(absentFields, description.Name) {
+					visit(field)
+				}
 			}
 		case reflect.Array:
 			for _, element := range value.Seq2() {

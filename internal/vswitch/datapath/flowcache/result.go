@@ -77,5 +77,7 @@ func newFlow(tuple *packet.Tuple) flowtable.Flow {
 		Protocol:        tuple.Protocol,
 		SourcePort:      tuple.SourcePort,
 		DestinationPort: tuple.DestinationPort,
+		ICMPType:        tuple.ICMPType,
+		ICMPCode:        tuple.ICMPCode,
 	}
 }

@@ -96,11 +96,16 @@ type Tuple struct {
 	SourceIP, DestinationIP     Address
 	SourcePort, DestinationPort uint16
 	Protocol                    uint8
+	ICMPType, ICMPCode          uint8
 }
 
-// Reverse returns the tuple of the opposite direction.
+// Reverse returns the tuple of the opposite direction. For ICMP that is an echo request, which alone opens a connection.
 func (t *Tuple) Reverse() Tuple {
-	return Tuple{t.DestinationIP, t.SourceIP, t.DestinationPort, t.SourcePort, t.Protocol}
+	reverse := Tuple{t.DestinationIP, t.SourceIP, t.DestinationPort, t.SourcePort, t.Protocol, 0, t.ICMPCode}
+	if t.Protocol == ProtocolICMP {
+		reverse.ICMPType = ICMPEchoRequest
+	}
+	return reverse
 }
 
 // Transport has the fields that policy and connection tracking read. Of a
@@ -108,7 +113,6 @@ func (t *Tuple) Reverse() Tuple {
 type Transport struct {
 	Tuple
 	TCPFlags uint8
-	ICMPType uint8
 }
 
 // IsICMPError reports whether the packet is an ICMP message that quotes another packet.
@@ -235,7 +239,7 @@ func (t *Transport) parsePorts(transport []byte) {
 		t.SourcePort = byteOrder.Uint16(transport)
 		t.DestinationPort = byteOrder.Uint16(transport[2:])
 	case ProtocolICMP:
-		t.ICMPType = transport[0]
+		t.ICMPType, t.ICMPCode = transport[0], transport[1]
 		if t.ICMPType == ICMPEchoRequest || t.ICMPType == ICMPEchoReply {
 			t.SourcePort = byteOrder.Uint16(transport[4:])
 			t.DestinationPort = t.SourcePort

@@ -117,6 +117,7 @@ func decodeTuple(ip *layers.IPv4) (Tuple, bool) {
 	case ip.Protocol == layers.IPProtocolICMPv4:
 		var icmp layers.ICMPv4
 		err = icmp.DecodeFromBytes(ip.Payload, gopacket.NilDecodeFeedback)
+		tuple.ICMPType, tuple.ICMPCode = icmp.TypeCode.Type(), icmp.TypeCode.Code()
 		if icmpType := icmp.TypeCode.Type(); icmpType == layers.ICMPv4TypeEchoRequest || icmpType == layers.ICMPv4TypeEchoReply {
 			tuple.SourcePort, tuple.DestinationPort = icmp.Id, icmp.Id
 		}
