@@ -67,7 +67,6 @@ func (h *hostState) updateAttachment() error {
 
 // detach deletes the device.
 func (h *hostState) detach() {
-	h.config.SetServing(false)
 	if h.device == nil {
 		return
 	}

@@ -10,6 +10,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -76,13 +77,13 @@ type Manager struct {
 	mutex     sync.Mutex
 	isGateway bool
 	pools     []netip.Prefix
-	// healthError says why the routes must be withdrawn, and hostError why the last update of the host failed.
-	healthError, hostError error
+	// healthError says why the routes must be withdrawn. status is the outcome of the last update of the host.
+	healthError, status error
 }
 
 // NewManager starts no goroutine.
 func NewManager(config Config) *Manager {
-	return &Manager{config: config, changed: make(chan struct{}, 1)}
+	return &Manager{config: config, changed: make(chan struct{}, 1), status: errStarting}
 }
 
 // SetRole says whether the host is a gateway, and for which pools. It does not block.
@@ -102,7 +103,7 @@ func (m *Manager) Check() (isGateway bool, err error) {
 	if !m.isGateway {
 		return false, nil
 	}
-	return true, errors.Join(m.healthError, m.hostError)
+	return true, m.status
 }
 
 // CountQueueDrops returns the number of packets that the kernel has dropped because a queue of the device was full.
@@ -138,16 +139,15 @@ func (m *Manager) runGateway(ctx context.Context) {
 	})
 	host := hostState{config: &m.config}
 	defer host.detach()
+	defer m.setStatus(errStarting)
 	for {
 		m.mutex.Lock()
-		isGateway, pools, isHealthy := m.isGateway, m.pools, m.healthError == nil
+		isGateway, pools, healthErr := m.isGateway, m.pools, m.healthError
 		m.mutex.Unlock()
 		if !isGateway {
 			return
 		}
-		err := host.update(pools, isHealthy)
-		m.config.SetServing(isHealthy && err == nil)
-		m.setError(&m.hostError, err)
+		m.setStatus(errors.Join(healthErr, host.update(pools, healthErr == nil)))
 		if host.device != nil {
 			m.queueDropCount.Add(host.device.takeDropCount())
 		}
@@ -201,24 +201,27 @@ func (m *Manager) watchHealth(ctx context.Context) {
 }
 
 func (m *Manager) setHealth(err error) {
-	if m.setError(&m.healthError, err) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !isSameError(err, m.healthError) {
+		m.healthError = err
 		daemon.SendSignal(m.changed)
 	}
 }
 
-// setError logs each change of field.
-func (m *Manager) setError(field *error, err error) (isChanged bool) {
+// setStatus logs each change.
+func (m *Manager) setStatus(err error) {
+	m.config.SetServing(err == nil)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	previous := *field
-	*field = err
-	if (previous == nil) == (err == nil) && (err == nil || previous.Error() == err.Error()) {
-		return false
-	}
-	if err != nil && !errors.Is(err, errStarting) {
-		m.config.Logger.Warn("the gateway does not forward", "error", err)
-	} else if m.healthError == nil && m.hostError == nil {
+	switch {
+	case isSameError(err, m.status) || isSameError(err, errStarting):
+	case err == nil:
 		m.config.Logger.Info("the gateway forwards")
+	default:
+		m.config.Logger.Warn("the gateway does not forward", "error", err)
 	}
-	return true
+	m.status = err
 }
+
+func isSameError(a, b error) bool { return fmt.Sprint(a) == fmt.Sprint(b) }
