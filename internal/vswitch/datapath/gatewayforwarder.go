@@ -95,6 +95,8 @@ func (g *gatewayForwarder) routeFrame(f *frame, canJoin bool) {
 		}
 	case w.state.attachment.Protected.Contains(destination):
 		w.counters.add(dropProtectedAddress, 1)
+	case w.synthetic != nil:
+		w.ports.addFrame(f, syntheticOutsideID)
 	default:
 		g.device.addFrame(f, canJoin)
 	}

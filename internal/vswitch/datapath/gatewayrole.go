@@ -63,6 +63,9 @@ type gatewayRole struct {
 }
 
 func (d *Datapath) createGatewayManager() error {
+	if len(d.syntheticSockets) > 0 {
+		d.publisher.setAttachment(&gateway.Attachment{Protected: new(netipx.IPSet)})
+	}
 	if !d.config.EnableTAP {
 		return nil
 	}
@@ -82,6 +85,8 @@ func (d *Datapath) createGatewayManager() error {
 func (d *Datapath) updateOutside(table *flowtable.Table) {
 	if d.gatewayManager != nil {
 		d.gatewayManager.SetRole(table.HasGatewayTable(), d.publisher.current.Load().outside.pools)
+	} else {
+		d.underlay.Monitor.SetServingGateway(table.HasGatewayTable() && len(d.syntheticSockets) > 0)
 	}
 }
 

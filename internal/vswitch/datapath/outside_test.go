@@ -295,6 +295,19 @@ func TestSharedConnectionFollowsAMigration(t *testing.T) {
 	})
 }
 
+func TestSyntheticGatewayExchangesOutsideFramesWithItsPeer(t *testing.T) {
+	f := &outsideFixture{fixture: startFixture(t), t: t}
+	f.gateway, f.server.Outside.OneToOne = f.hosts[2], ownAddress
+	f.putGateway(f.gateway.binding)
+	f.putPorts(f.server)
+	f.hosts[1].injectFrame(f.server, newGuestFlow(f.server, remoteIP).BuildUDP(5000, 53, nil))
+	received := f.gateway.receiveDatagram()
+	require.Equal(t, encodeSynthetic(syntheticOutsideID, f.gateway.table.Version(), nil), received[:syntheticHeaderSize])
+	require.Equal(t, getIPPacket(newOutsideFlow(ownAddress.Address, remoteIP).BuildUDP(5000, 53, nil)), getIPPacket(received[syntheticHeaderSize:]))
+	f.gateway.injectFrame(flowtable.Port{ID: syntheticOutsideID}, newOutsideFlow(remoteIP, ownAddress.Address).BuildUDP(53, 5000, nil))
+	f.hosts[1].requireGuestPacket(f.server, newOutsideFlow(remoteIP, f.server.Addresses[0]).BuildUDP(53, 5000, nil))
+}
+
 func TestGatewayRestoresItsDeviceAndRoutes(t *testing.T) {
 	runOutsideTest(t, func(f *outsideFixture) {
 		for _, damage := range []string{"route delete 203.0.113.0/24", "link set fabric-gateway down", "link delete fabric-gateway"} {

@@ -10,6 +10,9 @@ import (
 // syntheticHeaderSize covers the port id and the version.
 const syntheticHeaderSize = 16
 
+// syntheticOutsideID is the port id of the frames between a synthetic gateway and the outside.
+const syntheticOutsideID = 0
+
 var (
 	dropMalformedSynthetic   = newDropCounter("malformed_synthetic")
 	dropUnknownSyntheticPeer = newDropCounter("unknown_synthetic_peer")
@@ -51,6 +54,10 @@ func (s *syntheticPorts) readFrames(frames []inputFrame) (batch []inputFrame, ha
 			w.counters.add(dropUnknownSyntheticPeer, 1)
 		case len(datagram) < syntheticHeaderSize || binary.BigEndian.Uint64(datagram[8:]) != 0:
 			w.counters.add(dropMalformedSynthetic, 1)
+		case binary.BigEndian.Uint64(datagram) == syntheticOutsideID && w.state.table.HasGatewayTable():
+			if w.checkUplink() {
+				w.gateway.handleOutsideFrame(datagram[syntheticHeaderSize:], 0)
+			}
 		default:
 			origin := flowcache.Origin{SourcePortID: binary.BigEndian.Uint64(datagram)}
 			frames = append(frames, inputFrame{data: datagram[syntheticHeaderSize:], origin: origin})
