@@ -36,3 +36,29 @@ the newer one would silently roll the mark back.
   `accept-copy` does not, because operators run that for another reason.
 - A first replica whose log has no membership change, while `replica.json` lists peers, is provably outdated. It rejoins
   instead of waiting 2 s for evidence and then electing itself.
+
+## One sync's latency for both files
+
+The second sync was 0.56 of a typical change's 3.8 ms. Two files must still vouch for each acknowledged record, or the rollback
+of one would be silent.
+
+| Option | Judgment |
+| --- | --- |
+| A log whose sectors are checksummed in advance, with one sync and no mark | The fastest, by 0.15 ms more. A log file that is rolled back in place looks torn, and no single file can show otherwise. |
+| A mark with only the next sequence number, synced concurrently | After a power loss the mark can be ahead of the log, which looks like damage. No replica could vote. |
+| **A mark that holds the record itself** (`mirror.go`, chosen) | If it is ahead, the record is restored from it. If it is torn, the record was never acknowledged. |
+
+The first sector decides, because it is at least as recent as every acknowledged record. A later sector of the next write shows that the
+first sector's record was acknowledged, which a first draft missed. The hash of the previous record keeps the mark of another replica
+from adding a record. A record above 114 KiB takes two syncs, as does everything below level 4, where 0.3.0 must read the mark.
+
+How to overlap the syncs, for 600 bytes on ext4 and a virtio disk. Three writers at once, medians of 300 interleaved rounds on a busy machine:
+
+| Variant | µs |
+| --- | --- |
+| One file | 373 |
+| One after the other | 804 |
+| A goroutine writes and syncs the mark; with `O_DIRECT` | 585; 620 |
+| `sync_file_range` starts the mark's write, and its sync follows the log's | 614 |
+| An `O_DIRECT` write of the mark first, and its sync after the log's | 746 |
+| **`sync_file_range`, and a goroutine syncs** | **535** |

@@ -193,6 +193,7 @@ func (c *testCluster) startReplica(index int, commitProofs ...Position) {
 	var err error
 	replica.Node, err = New(config)
 	require.NoError(c.t, err)
+	replica.EnableLevel4()
 	for _, position := range commitProofs {
 		require.NoError(c.t, replica.ObserveCommitProof(position))
 	}

@@ -31,6 +31,7 @@ type Node struct {
 	// lastEngine provides the log state while engine is nil. Before the first engine, it holds only the readable stored state.
 	lastEngine      atomic.Pointer[engine]
 	completionIndex atomic.Uint64
+	hasLevel4       atomic.Bool
 	// snapshotErr is why the last snapshot could not be written, or nil. The log can still have preallocated space.
 	snapshotErr atomic.Pointer[error]
 	// commitProofGate tells when a restarted replica must accept all switches. Until then their handshakes would only delay
@@ -98,6 +99,9 @@ func New(config Config) (*Node, error) {
 	handleCall(n, transport.KindJoin, n.serveJoin)
 	return n, nil
 }
+
+// EnableLevel4 allows stored formats and messages that release 0.3.0 cannot read.
+func (n *Node) EnableLevel4() { n.hasLevel4.Store(true) }
 
 // Run participates in the cluster until ctx ends, and then transfers leadership. It returns
 // ErrRemoved if the cluster no longer lists this replica.

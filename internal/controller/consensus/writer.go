@@ -152,6 +152,9 @@ func (e *engine) storeWrite(w write, state raftstore.State) error {
 	if err := e.node.config.DiskHook(DiskAppend); err != nil {
 		return err
 	}
+	if e.node.hasLevel4.Load() {
+		e.store.EnableMirror()
+	}
 	return e.store.Append(state, w.entries)
 }
 

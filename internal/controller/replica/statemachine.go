@@ -90,6 +90,9 @@ func (m stateMachine) announceVersion(position consensus.Position) {
 	history := m.state.HashChain()
 	m.tracker.SetHistory(history)
 	m.commitProof = m.commitProofs.encodeClaim(commitProofClaim{position, history.Version(), history.GetLastHash()}, m.state.HasLevel(intent.Level4))
+	if m.state.HasLevel(intent.Level4) {
+		m.node.EnableLevel4()
+	}
 	close(m.versionChanged)
 	m.versionChanged = make(chan struct{})
 }

@@ -4,7 +4,7 @@
 //	state/snapshot     the latest snapshot
 //	state/log/         the entries after it, the term and the vote
 //	state/increment-*  a cache of what those entries have changed
-//	state/end-mark     the number of the log's last record (package recordlog)
+//	state/end-mark     the number of the log's last record, or that record (package recordlog)
 //	state/cluster-*    empty; its name repeats the snapshot's cluster id and epoch
 //	state/suspect      present if the state must never be used again
 //	suspect-*/         former state directories, kept for the operator
@@ -174,6 +174,13 @@ func (s *Store) Append(state State, entries []*raftpb.Entry) error {
 	}
 	// Without the snapshot or the directory's identity, Open would not recover the record.
 	return cmp.Or(s.checkSnapshotFile(), s.directory.CheckPath())
+}
+
+// EnableMirror is recordlog.Log.EnableMirror.
+func (s *Store) EnableMirror() {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	s.log.EnableMirror()
 }
 
 // checkSnapshotFile does not wait for InstallSnapshot, during which the file can have either snapshot's size.

@@ -6,8 +6,8 @@
 // Invariants:
 //   - A record is durable before the next one is written, so only the last can be torn.
 //   - Sequence numbers are consecutive.
-//   - The end mark names a durable record, and durably names the last one before Append returns. So a log that
-//     ends before its mark has lost a record, however clean its end looks.
+//   - The end mark names a durable record or holds the next one, and durably does so for the last one before Append returns.
+//     So a log that ends before its mark has lost a record, however clean its end looks.
 //   - The last record holds the durable.Identity of the segment file that contains it.
 package recordlog
 
@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
@@ -34,18 +35,23 @@ func init() {
 
 // A Log is not safe for concurrent use. After an error it must be closed and opened again.
 type Log struct {
-	directory    *durable.Directory
-	path         string
-	wal          *wal.WAL
-	segments     []segment
-	tail         *tailFile // nil until a record is appended to the last segment.
-	lastSequence uint64
-	isCopy       bool
+	directory *durable.Directory
+	path      string
+	wal       *wal.WAL
+	segments  []segment
+	tail      *tailFile // nil until a record is appended to the last segment.
+	// lastSequence and lastHash describe the last record in the segments.
+	lastSequence, lastHash uint64
+	// unwrittenRecord follows that one. Open found it only in the mirror.
+	unwrittenRecord []byte
+	isCopy          bool
 
-	endMark *os.File // nil until a record is appended.
-	// What Open found.
-	markedSequence uint64
-	hasEndMark     bool
+	markFile *os.File // nil until a record is appended.
+	// What Open found, or what prepareEndMark has replaced it with.
+	mark            endMark
+	hasEndMark      bool
+	isMirrorEnabled bool
+	mirrorBuffer    []byte
 }
 
 // Create makes an empty log at path, which is inside directory.
@@ -73,6 +79,11 @@ func Open(directory *durable.Directory, path string, visit func(sequence uint64,
 			return nil, fmt.Errorf("read %s: %w", l.getPath(segments[index]), err)
 		}
 	}
+	if record := l.takeMirroredRecord(); record != nil {
+		if err := visit(l.LastSequence(), record); err != nil {
+			return nil, fmt.Errorf("read %s: %w", l.getEndMarkPath(), err)
+		}
+	}
 	return l, nil
 }
 
@@ -81,23 +92,51 @@ func Open(directory *durable.Directory, path string, visit func(sequence uint64,
 func (l *Log) IsCopy() bool { return l.isCopy }
 
 // LastSequence returns the sequence number of the last record. The first record has number 1.
-func (l *Log) LastSequence() uint64 { return l.lastSequence }
+func (l *Log) LastSequence() uint64 {
+	if l.unwrittenRecord != nil {
+		return l.lastSequence + 1
+	}
+	return l.lastSequence
+}
 
 // Append adds record and returns when it is durable. It fails if a file that Open would need is no longer at its path,
 // or was truncated.
 func (l *Log) Append(record []byte) error {
+	if unwritten := l.unwrittenRecord; unwritten != nil { // The mirror must keep it until it is durable in the log.
+		l.unwrittenRecord = nil
+		if err := l.writeRecord(unwritten); err != nil {
+			return err
+		}
+	}
 	if err := l.prepareEndMark(); err != nil {
 		return fmt.Errorf("open the end mark of log %s: %w", l.path, err)
 	}
-	if err := l.writeRecord(record); err != nil {
+	earlierSegments := l.segments[:len(l.segments)-1]
+	if !l.mark.isMirror || len(record) == 0 || len(record) > maxMirroredSize {
+		if err := l.writeRecord(record); err != nil {
+			return err
+		}
+		if err := l.writeEndMark(); err != nil {
+			return err
+		}
+		return errors.Join(l.checkSegmentSizes(earlierSegments), l.syncEndMark())
+	}
+	if err := l.writeMirror(record); err != nil {
 		return err
 	}
-	for _, s := range l.segments[:len(l.segments)-1] {
+	markErrors := make(chan error, 1)
+	go func() { markErrors <- errors.Join(l.syncEndMark(), l.checkSegmentSizes(earlierSegments)) }()
+	err := l.writeRecord(record)
+	return errors.Join(err, <-markErrors)
+}
+
+func (l *Log) checkSegmentSizes(segments []segment) error {
+	for _, s := range segments {
 		if err := durable.CheckSize(l.getPath(s), s.fileSize); err != nil {
 			return err
 		}
 	}
-	return l.storeEndMark()
+	return nil
 }
 
 func (l *Log) writeRecord(record []byte) error {
@@ -113,7 +152,7 @@ func (l *Log) writeRecord(record []byte) error {
 	if err := l.prepareNextSegment(); err != nil {
 		return fmt.Errorf("reopen log %s: %w", l.path, err)
 	}
-	l.lastSequence = sequence
+	l.lastSequence, l.lastHash = sequence, xxh3.Hash(record)
 	if err := l.wal.Save(nil, []*raftpb.Entry{entry}); err != nil {
 		return fmt.Errorf("append to log %s: %w", l.path, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -44,6 +45,11 @@ func Scan(directory *durable.Directory, path string, visit func(sequence uint64,
 	}
 	for _, segment := range segments {
 		if err := s.scanSegment(s.getPath(segment)); err != nil {
+			return false, err
+		}
+	}
+	if record := s.takeMirroredRecord(); record != nil {
+		if err := visit(s.LastSequence(), record); err != nil {
 			return false, err
 		}
 	}
@@ -120,6 +126,7 @@ func (s *scanner) scanFrame(data []byte, identity durable.Identity) (isIntact bo
 			return false, ErrCorrupt
 		}
 		s.lastSequence, s.isCopy, s.endErr = sequence, writtenIdentity != identity, nil
+		s.lastHash = xxh3.Hash(record)
 		err = s.visit(sequence, record)
 	}
 	s.previousCRCs = append(s.previousCRCs[:0], frame.GetCrc())

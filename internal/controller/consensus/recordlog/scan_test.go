@@ -41,7 +41,7 @@ func newPreviousReleaseFixture(t *testing.T, recordSizes ...int) *fixture {
 		entry := &raftpb.Entry{Index: new(log.lastSequence), Data: encodeEnvelope(log.lastSequence, log.tail.identity, f.records[index])}
 		require.NoError(t, log.wal.Save(nil, []*raftpb.Entry{entry}))
 	}
-	require.NoError(t, errors.Join(log.storeEndMark(), log.Close()))
+	require.NoError(t, errors.Join(log.writeEndMark(), log.Close()))
 	return f
 }
 

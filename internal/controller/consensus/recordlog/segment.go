@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -87,7 +88,7 @@ func (l *Log) readSegment(s *segment, isTail bool, visit func(uint64, []byte) er
 		if err != nil {
 			return remainder{s.validSize, l.CheckEnd(true) == nil, isSegmentIdentity}.checkContents(file)
 		}
-		l.lastSequence++
+		l.lastSequence, l.lastHash = l.lastSequence+1, xxh3.Hash(record)
 		previousIdentity = &writtenIdentity
 		l.isCopy = writtenIdentity != identity
 		if err := visit(l.lastSequence, record); err != nil {
