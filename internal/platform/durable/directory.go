@@ -27,6 +27,7 @@ type Identity [16]byte
 type Directory struct {
 	path         string
 	identityFile *os.File // Nil if it could not be created.
+	pathChecker  PathChecker
 }
 
 // LockDirectory creates the directory at path if it is missing and locks it until Close.
@@ -71,20 +72,7 @@ func (d *Directory) CheckPath() error {
 	if d.identityFile == nil {
 		return fmt.Errorf("%s: %w", d.path, ErrDetached)
 	}
-	return CheckPath(d.identityFile)
-}
-
-// CheckPath returns ErrDetached if the path by which file was opened no longer leads to it.
-func CheckPath(file *os.File) error {
-	opened, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	named, err := os.Stat(file.Name())
-	if errors.Is(err, os.ErrNotExist) || (err == nil && !os.SameFile(opened, named)) {
-		return fmt.Errorf("%s: %w", file.Name(), ErrDetached)
-	}
-	return err
+	return d.pathChecker.CheckPath(d.identityFile)
 }
 
 // Recreate creates and locks the directory again if it is detached. It must not run concurrently with Close,

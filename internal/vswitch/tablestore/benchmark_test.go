@@ -77,3 +77,15 @@ func BenchmarkChurn(b *testing.B) {
 	b.ReportMetric(float64(len(f.readFile()))/(1<<20), "file-MiB")
 	f.requireRecovery()
 }
+
+// BenchmarkSmallDelta measures the system calls of one Save. Set TMPDIR to a tmpfs to leave out the disk.
+func BenchmarkSmallDelta(b *testing.B) {
+	f := newFixture(b)
+	f.store.marks.directories = []string{b.TempDir(), b.TempDir()}
+	f.store.compactionPolicy, f.store.startGoroutine = newCompactionPolicy(), f.store.goroutines.Go
+	b.ReportAllocs()
+	for b.Loop() {
+		table := f.state.Table
+		require.NoError(b, f.saveDelta(flowtable.Delta{BaseVersion: table.Version(), Version: table.Version() + 1, Digest: table.Digest()}))
+	}
+}

@@ -1,14 +1,18 @@
 package tablestore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/platform/durable"
 )
@@ -138,20 +142,29 @@ func (s *Store) SetFallbackMarkDirectory(create func() (string, error)) {
 	s.marks.createFallback = create
 }
 
-// writeMark overwrites the file in place, which needs no free space.
+// writeMark overwrites the file in place, which needs no free space. It opens the path each time, so it finds a replaced file
+// and keeps no file system from becoming read-only. os.OpenFile would more than double the system calls of each delta's mark.
 func writeMark(directory string, mark []byte) error {
-	file, err := os.OpenFile(filepath.Join(directory, MarkFileName), os.O_WRONLY|os.O_CREATE, 0o600)
+	for path := filepath.Join(directory, MarkFileName); ; {
+		if err := overwriteFile(path, mark); !errors.Is(err, unix.EINTR) { // As in package os.
+			return err
+		}
+	}
+}
+
+func overwriteFile(path string, mark []byte) error {
+	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	if _, err := file.Write(mark); err != nil {
+	defer unix.Close(descriptor)
+	if count, err := unix.Write(descriptor, mark); err != nil || count < len(mark) {
+		return cmp.Or(err, io.ErrShortWrite)
+	}
+	if size, err := unix.Seek(descriptor, 0, io.SeekEnd); err != nil || size == markSize {
 		return err
 	}
-	if info, err := file.Stat(); err != nil || info.Size() == markSize {
-		return err
-	}
-	return file.Truncate(markSize)
+	return unix.Ftruncate(descriptor, markSize)
 }
 
 func syncMarks(directories []string) {

@@ -85,6 +85,7 @@ type Store struct {
 	// peakSectorCount is the size of a ring for the largest table since the last snapshot, or that of the loaded ring.
 	peakSectorCount uint64
 	file            *os.File // nil while no table is stored in a writable file.
+	pathChecker     durable.PathChecker
 	ring
 	deltaBuffer []byte
 
@@ -308,7 +309,7 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 
 // checkPaths returns durable.ErrDetached if a restart would not find the open file, or would take it for a copy.
 func (s *Store) checkPaths() error {
-	return errors.Join(durable.CheckPath(s.file), s.directory.CheckPath())
+	return errors.Join(s.pathChecker.CheckPath(s.file), s.directory.CheckPath())
 }
 
 // appendDelta saves the record that leads to state.

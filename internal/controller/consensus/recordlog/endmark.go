@@ -143,7 +143,7 @@ func (l *Log) syncEndMark() error {
 	if l.mark.isMirror {
 		size = mirrorSize
 	}
-	return errors.Join(durable.SyncData(l.markFile), durable.CheckPath(l.markFile), durable.CheckSize(l.markFile.Name(), size))
+	return errors.Join(durable.SyncData(l.markFile), l.markChecker.CheckPath(l.markFile), durable.CheckSize(l.markFile.Name(), size))
 }
 
 func (l *Log) closeEndMark() error {

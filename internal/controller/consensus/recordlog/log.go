@@ -46,7 +46,8 @@ type Log struct {
 	unwrittenRecord []byte
 	isCopy          bool
 
-	markFile *os.File // nil until a record is appended.
+	markFile    *os.File // nil until a record is appended.
+	markChecker durable.PathChecker
 	// What Open found, or what prepareEndMark has replaced it with.
 	mark            endMark
 	hasEndMark      bool
@@ -156,7 +157,7 @@ func (l *Log) writeRecord(record []byte) error {
 	if err := l.wal.Save(nil, []*raftpb.Entry{entry}); err != nil {
 		return fmt.Errorf("append to log %s: %w", l.path, err)
 	}
-	if err := errors.Join(durable.CheckPath(l.tail.File), l.tail.verifyFrame(envelope)); err != nil || l.tail.usedSize < wal.SegmentSizeBytes {
+	if err := errors.Join(l.tail.pathChecker.CheckPath(l.tail.File), l.tail.verifyFrame(envelope)); err != nil || l.tail.usedSize < wal.SegmentSizeBytes {
 		return err
 	}
 	// The library does not report that it has started a new segment.

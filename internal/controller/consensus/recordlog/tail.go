@@ -25,7 +25,8 @@ var zeros [256 << 10]byte
 // A tailFile is a second descriptor of the segment to which the library appends.
 type tailFile struct {
 	*os.File
-	identity durable.Identity
+	identity    durable.Identity
+	pathChecker durable.PathChecker
 	// endOffset is the end of the last frame, and lastBytes precedes it. It is longer than any padding, so it is not all zeros.
 	endOffset int64
 	lastBytes [2 * frameAlignment]byte
