@@ -136,6 +136,7 @@ const (
 	ProtocolUDP                     = apitypes.ProtocolUDP
 	ProtocolVRRP                    = apitypes.ProtocolVRRP
 	ReasonNoQuorum                  = apitypes.ReasonNoQuorum
+	ReplicaRoleRelay                = apitypes.ReplicaRoleRelay
 	ReplicaRoleUnreachable          = apitypes.ReplicaRoleUnreachable
 	RoleAdministrator               = apitypes.RoleAdministrator
 	RoleJoin                        = apitypes.RoleJoin

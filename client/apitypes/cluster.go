@@ -38,6 +38,9 @@ type Replica struct {
 // ReplicaRoleUnreachable is the ReplicaStatus.Role of a replica that did not answer.
 const ReplicaRoleUnreachable = "unreachable"
 
+// ReplicaRoleRelay is the ReplicaStatus.Role of a working relay.
+const ReplicaRoleRelay = "relay"
+
 // ReplicaStatus is a replica and what it reports about itself.
 type ReplicaStatus struct {
 	Replica

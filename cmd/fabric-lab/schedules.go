@@ -17,8 +17,11 @@ import (
 )
 
 func newSchedulesCommand() *cobra.Command {
-	return newCampaignCommand(&schedule.Config{}, "schedules --output-directory DIR",
+	var config schedule.Config
+	command := newCampaignCommand(&config, "schedules --output-directory DIR",
 		"Run random schedules of changes, operators' actions, damaged files and packet loss")
+	command.Flags().BoolVar(&config.HasNoRelays, "no-relays", false, "give no seed relays, as programs before 0.4.0 require")
+	return command
 }
 
 func newUpgradeCommand() *cobra.Command {

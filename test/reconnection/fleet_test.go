@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -52,17 +53,24 @@ type host struct {
 	credentials *pki.Credentials
 	stop        func()
 
-	mutex  sync.Mutex
-	stored tablestore.State
-	// replicaAddress is that of the last connection that carried more than a handshake.
+	mutex                          sync.Mutex
+	stored                         tablestore.State
+	savedAddresses, savedFallbacks []string
+	// replicaAddress is that of the latest resync.
 	replicaAddress string
 	work
 }
 
 type work struct{ handshakeCount, resyncCount, byteCount int }
 
-func startFleet(t *testing.T) *fleet {
+func startFleet(t *testing.T) *fleet { return startFleetWithRelays(t, 0) }
+
+// startFleetWithRelays configures the switches with the voters' addresses only.
+func startFleetWithRelays(t *testing.T, relayCount int) *fleet {
 	f := &fleet{Cluster: controllertest.StartCluster(t, 3), t: t}
+	for index := range relayCount {
+		f.AddRelay(fmt.Sprint("relay-", index))
+	}
 	authority, err := pki.LoadAuthority(f.Replicas[0].Config.Directory)
 	require.NoError(t, err)
 	operations := []client.Operation{{Type: client.OperationTenantCreate, Tenant: "blue", Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/16"}}}}
@@ -125,12 +133,17 @@ func (f *fleet) requireVersionWithin(version uint64, bound time.Duration) {
 }
 
 // requireBalance fails unless each replica serves at least a fifth of the switches.
-func (f *fleet) requireBalance() {
+func (f *fleet) requireBalance() { f.requireServers(f.Replicas...) }
+
+// requireServers fails unless servers have all switches, and each at least a fifth of them.
+func (f *fleet) requireServers(servers ...*controllertest.Replica) {
+	f.t.Helper()
 	counts := map[string]int{}
 	for _, h := range f.hosts {
 		h.update(func() { counts[h.replicaAddress]++ })
 	}
-	for _, replica := range f.Replicas {
+	require.Len(f.t, counts, len(servers), "%v", counts)
+	for _, replica := range servers {
 		require.GreaterOrEqual(f.t, counts[getSwitchAddress(replica)], hostCount/5, "%v", counts)
 	}
 }
@@ -149,7 +162,12 @@ func getSwitchAddress(replica *controllertest.Replica) string {
 
 func (f *fleet) startHost(h *host) {
 	config := agent.Config{
-		SaveReplicaAddresses: func(_, _ []string) {}, Dial: vswitch.NewDialer(h, h.ip, h.newTLSConfig), TunnelPort: tunnelPort,
+		SaveReplicaAddresses: func(addresses, fallbacks []string) {
+			h.update(func() { h.savedAddresses, h.savedFallbacks = addresses, fallbacks })
+		},
+		OnResync:         func(address string) { h.update(func() { h.replicaAddress = address }) },
+		ReplicaAddresses: slices.Clone(h.savedAddresses), FallbackAddresses: h.savedFallbacks,
+		Dial: vswitch.NewDialer(h, h.ip, h.newTLSConfig), TunnelPort: tunnelPort,
 		Store: h, Stored: h.stored, StoredTableTimeout: time.Second, Forwarder: h, Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, replica := range f.Replicas {
@@ -201,9 +219,6 @@ func (c *countedConnection) Write(data []byte) (int, error) {
 	c.host.update(func() {
 		if c.writeCount++; c.writeCount > 2 {
 			c.host.byteCount += len(data)
-		}
-		if c.writeCount > 5 {
-			c.host.replicaAddress = c.RemoteAddr().String()
 		}
 	})
 	return c.Conn.Write(data)

@@ -63,44 +63,52 @@ func TestLostQuorumCausesNoHandshakeOrResync(t *testing.T) {
 	})
 }
 
+const faultDuration = 5 * time.Second
+
+var replicaFaults = map[string]func(*testing.T, *controllertest.Replica){
+	"stalled": func(t *testing.T, replica *controllertest.Replica) {
+		testutil.GetSimulatedNetwork(t).StallHost(replica.Settings.Address, faultDuration)
+	},
+	"cut off from its peers": func(t *testing.T, replica *controllertest.Replica) {
+		endTime := time.Now().Add(faultDuration)
+		testutil.GetSimulatedNetwork(t).SetFilter(func(packet simnet.Packet) bool {
+			isPeer := packet.Source.Port() == controller.DefaultPeerPort || packet.Destination.Port() == controller.DefaultPeerPort
+			isAffected := packet.Source.Addr() == replica.Settings.Address || packet.Destination.Addr() == replica.Settings.Address
+			return isPeer && isAffected && time.Now().Before(endTime)
+		})
+	},
+	"restarted": func(t *testing.T, replica *controllertest.Replica) {
+		require.NoError(t, replica.Stop())
+		time.AfterFunc(faultDuration, replica.Start)
+	},
+}
+
+// requireLocalFault injects a fault into failed, which is a relay or the first voter. Only its switches may resync, and at most twice.
+func (f *fleet) requireLocalFault(failed *controllertest.Replica, inject func(*testing.T, *controllertest.Replica)) {
+	t := f.t
+	var allowedCounts []int
+	for _, h := range f.hosts {
+		h.update(func() {
+			allowedCounts = append(allowedCounts, map[bool]int{true: 2}[h.replicaAddress == getSwitchAddress(failed)])
+		})
+	}
+	require.Equal(t, len(f.Relays) == 0 || failed.Settings.IsRelay, slices.Contains(allowedCounts, 2))
+	f.Client = f.NewClient(f.Token, f.Replicas[1:]...)
+	inject(t, failed)
+	for range 20 {
+		f.requireVersionWithin(f.addRule(), 2*time.Second)
+		time.Sleep(time.Second)
+	}
+	for index, actual := range f.takeWork() {
+		require.LessOrEqual(t, actual.resyncCount, allowedCounts[index], "host %d", index)
+	}
+}
+
 func TestReplicaFaultResyncsOnlyItsSwitchesAndAtMostTwice(t *testing.T) {
-	const duration = 5 * time.Second
-	for name, inject := range map[string]func(*testing.T, *controllertest.Replica){
-		"stalled": func(t *testing.T, replica *controllertest.Replica) {
-			testutil.GetSimulatedNetwork(t).StallHost(replica.Settings.Address, duration)
-		},
-		"cut off from its peers": func(t *testing.T, replica *controllertest.Replica) {
-			endTime := time.Now().Add(duration)
-			testutil.GetSimulatedNetwork(t).SetFilter(func(packet simnet.Packet) bool {
-				isPeer := packet.Source.Port() == controller.DefaultPeerPort || packet.Destination.Port() == controller.DefaultPeerPort
-				isAffected := packet.Source.Addr() == replica.Settings.Address || packet.Destination.Addr() == replica.Settings.Address
-				return isPeer && isAffected && time.Now().Before(endTime)
-			})
-		},
-		"restarted": func(t *testing.T, replica *controllertest.Replica) {
-			require.NoError(t, replica.Stop())
-			time.AfterFunc(duration, replica.Start)
-		},
-	} {
+	for name, inject := range replicaFaults {
 		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			f := startFleet(t)
-			failed := f.Replicas[0] // The leader.
-			var allowedCounts []int
-			for _, h := range f.hosts {
-				h.update(func() {
-					allowedCounts = append(allowedCounts, map[bool]int{true: 2}[h.replicaAddress == getSwitchAddress(failed)])
-				})
-			}
-			require.Contains(t, allowedCounts, 2)
-			f.Client = f.NewClient(f.Token, f.Replicas[1:]...)
-			inject(t, failed)
-			for range 20 {
-				f.requireVersionWithin(f.addRule(), 2*time.Second)
-				time.Sleep(time.Second)
-			}
-			for index, actual := range f.takeWork() {
-				require.LessOrEqual(t, actual.resyncCount, allowedCounts[index], "host %d", index)
-			}
+			f.requireLocalFault(f.Replicas[0], inject) // The leader.
 			f.requireBalance()
 		})
 	}

@@ -88,7 +88,7 @@ func TestSchedulesFindTheRevokedPacketsOfTheFirstRelease(t *testing.T) {
 	// About a third of all seeds find one. Which ones do depends on timing, so the test does not name a seed.
 	const firstSeed, seedCount = 9, 40
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
-		summary := runLab(t, "schedules", "--program-directory", releaseDirectory, "--seed", strconv.Itoa(seed))
+		summary := runLab(t, "schedules", "--no-relays", "--program-directory", releaseDirectory, "--seed", strconv.Itoa(seed))
 		if violation := summary.Schedules[0].Violation; violation != nil && violation.Check == "revoked_packets" {
 			return
 		}

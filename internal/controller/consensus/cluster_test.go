@@ -127,6 +127,10 @@ type testCluster struct {
 	replicas [8]atomic.Pointer[testReplica]
 	disks    [8]testDisk
 
+	// firstRelayIndex, unless 0, makes the replicas from that index on relays. relayDiskHook replaces their disks' hooks unless it is nil.
+	firstRelayIndex int
+	relayDiskHook   func(DiskOperation) error
+
 	commandPadding string
 	commandCount   atomic.Int64
 	outcomes       sync.Map // Command to its offset, or to refusedOffset.
@@ -164,7 +168,7 @@ func (c *testCluster) startFirstReplicas(replicaCount int) {
 }
 
 func (c *testCluster) getMember(index int) Member {
-	return Member{Name: transporttest.GetName(index), PeerAddress: c.peers.GetAddress(index)}
+	return Member{Name: transporttest.GetName(index), PeerAddress: c.peers.GetAddress(index), Relay: c.firstRelayIndex != 0 && index >= c.firstRelayIndex}
 }
 
 func (c *testCluster) getDirectory(index int) string {
@@ -190,6 +194,9 @@ func (c *testCluster) startReplica(index int, commitProofs ...Position) {
 	config.StateMachine = cmp.Or[StateMachine](config.StateMachine, replica.list)
 	config.Logger = testutil.NewLogger(c.t).With("replica", index)
 	config.DiskHook = c.disks[index].runHook
+	if config.IsRelay = c.getMember(index).Relay; config.IsRelay && c.relayDiskHook != nil {
+		config.DiskHook = c.relayDiskHook
+	}
 	var err error
 	replica.Node, err = New(config)
 	require.NoError(c.t, err)
@@ -257,13 +264,13 @@ func (c *testCluster) retryRequest(description string, request func(context.Cont
 	testutil.WaitUntil(c.t, description, func() bool { return request(c.t.Context()) == nil })
 }
 
-// waitForConvergence waits until all running replicas are voters with equal states, which must agree
+// waitForConvergence waits until all running replicas are voters or relays with equal states, which must agree
 // with every recorded outcome.
 func (c *testCluster) waitForConvergence() {
 	var commands []string
 	testutil.WaitUntil(c.t, "all replicas are current voters", func() bool {
 		for index, replica := range c.listRunning() {
-			if replica.WaitCurrent(c.t.Context()) != nil || !slices.Contains([]Role{RoleLeader, RoleFollower}, replica.GetStatus().Role) {
+			if replica.WaitCurrent(c.t.Context()) != nil || !slices.Contains([]Role{RoleLeader, RoleFollower, RoleRelay}, replica.GetStatus().Role) {
 				return false
 			}
 			actual, _ := replica.list.getState()

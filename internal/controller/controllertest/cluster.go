@@ -22,13 +22,14 @@ import (
 
 // A Cluster is a set of replicas that stops when the test ends.
 type Cluster struct {
-	Replicas []*Replica
+	// Replicas holds the voters.
+	Replicas, Relays []*Replica
 	// Token is the administrator token.
 	Token  string
 	CAFile string
 	// Client has the administrator token and the URLs of all replicas.
 	Client *client.Client
-	// Loopback is the cluster's address block. Replica i has address i.
+	// Loopback is the cluster's address block. The member that was added i-th has address i.
 	Loopback *loopback.Block
 
 	t testing.TB
@@ -74,9 +75,25 @@ func (c *Cluster) AddReplica(name string) *Replica {
 	})
 }
 
-func (c *Cluster) startReplica(name, directory string, prepare func(controller.Settings)) *Replica {
-	address := c.Loopback.GetAddress(len(c.Replicas))
-	replica := &Replica{
+// AddRelay starts a relay on a new address and waits until it has a leader.
+func (c *Cluster) AddRelay(name string) *Replica {
+	relay := c.newReplica(name, c.t.TempDir())
+	relay.Settings.IsRelay = true
+	require.NoError(c.t, controller.Join(c.t.Context(), relay.Config.Directory, relay.Settings, c.Client))
+	c.Relays = append(c.Relays, relay)
+	relay.Start()
+	relayClient := c.NewClient(c.Token, relay)
+	defer relayClient.Close()
+	testutil.WaitUntil(c.t, name+" has a leader", func() bool {
+		status, err := relayClient.GetLocalStatus(c.t.Context())
+		return err == nil && status.Leader != ""
+	})
+	return relay
+}
+
+func (c *Cluster) newReplica(name, directory string) *Replica {
+	address := c.Loopback.GetAddress(len(c.Replicas) + len(c.Relays))
+	return &Replica{
 		Settings: controller.Settings{
 			Name:       name,
 			Address:    address,
@@ -88,6 +105,10 @@ func (c *Cluster) startReplica(name, directory string, prepare func(controller.S
 		URL:    "https://" + netip.AddrPortFrom(address, controller.DefaultAPIPort).String(),
 		t:      c.t,
 	}
+}
+
+func (c *Cluster) startReplica(name, directory string, prepare func(controller.Settings)) *Replica {
+	replica := c.newReplica(name, directory)
 	prepare(replica.Settings)
 	c.CAFile = cmp.Or(c.CAFile, filepath.Join(directory, pki.AuthorityFileName))
 	c.Replicas = append(c.Replicas, replica)

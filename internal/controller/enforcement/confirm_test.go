@@ -28,7 +28,10 @@ type network struct {
 	unreachable atomic.Pointer[[]string]
 	cutLink     [2]string // No report passes between these trackers.
 	view        View
-	relayNames  []string
+	// mutedName is a tracker whose reports are lost. onSend is called for every other report. Both may be nil.
+	mutedName  atomic.Pointer[string]
+	onSend     atomic.Pointer[func(recipient string)]
+	relayNames []string
 }
 
 type endpoint struct {
@@ -67,7 +70,13 @@ func (e endpoint) Send(name string, payload []byte) {
 	if e.cutLink == [2]string{e.name, name} || e.cutLink == [2]string{name, e.name} {
 		return
 	}
+	if mutedName := e.mutedName.Load(); mutedName != nil && *mutedName == e.name {
+		return
+	}
 	if tracker := e.trackers[name]; tracker != nil && name != e.name && !slices.Contains(*e.unreachable.Load(), name) {
+		if onSend := e.onSend.Load(); onSend != nil {
+			(*onSend)(name)
+		}
 		assert.NoError(e.t, tracker.HandleReport(e.name, payload))
 	}
 }

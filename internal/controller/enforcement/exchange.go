@@ -57,7 +57,9 @@ func (t *Tracker) sendReports(ctx context.Context) {
 		case <-t.flushSignal:
 		case <-t.flushTimer.C:
 		case <-keepaliveTicks:
-			t.prepareKeepalive(t.transport.ListRelays())
+			relayNames := t.transport.ListRelays()
+			t.prepareKeepalive(relayNames)
+			limiter.SetLimit(getReportRate(t.replicaName, relayNames))
 			isKeepalive = true
 		case <-resendTicks:
 			t.mutex.Lock()

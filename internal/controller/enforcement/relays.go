@@ -4,13 +4,26 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // A relay reports to the voters like a voter. It answers no query, so the voters send it only one report per keepalive. From the
 // leader's it learns the other relays' streams and loads. So the messages grow linearly with the relays. See journal/relays.md.
 
-// relayVersionInterval limits the applied versions that a voter sends to each relay: one per interval, on average.
-const relayVersionInterval = 10 * time.Microsecond
+const (
+	// relayVersionInterval limits the applied versions that a voter sends to each relay: one per interval, on average.
+	relayVersionInterval = 10 * time.Microsecond
+	// maxRelayReportRate is the most reports per second that all relays together send to a voter.
+	maxRelayReportRate = 3 * maxReportRate
+)
+
+func getReportRate(replicaName string, relayNames []string) rate.Limit {
+	if !slices.Contains(relayNames, replicaName) {
+		return maxReportRate
+	}
+	return min(maxReportRate, maxRelayReportRate/rate.Limit(len(relayNames)))
+}
 
 // A relayExchange collects a voter's next report to the relays. Tracker.mutex guards it.
 type relayExchange struct {

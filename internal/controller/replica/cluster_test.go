@@ -130,7 +130,7 @@ func (c *cluster) startReplica(index int) {
 	config := replica.Config{
 		Consensus: consensus.Config{
 			Directory: c.directories[index], Seeds: []string{c.members[0].PeerAddress},
-			SnapshotEntryCount: c.snapshotEntryCount, ExpectedVoterCount: c.expectedVoterCount,
+			SnapshotEntryCount: c.snapshotEntryCount, ExpectedVoterCount: c.expectedVoterCount, IsRelay: member.Relay,
 		},
 		Credentials: protocoltest.IssueCredentials(c.t, c.authority, pki.Identity{Role: pki.RoleReplica, Name: member.Name}),
 		Authority:   c.authority,

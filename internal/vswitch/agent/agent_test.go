@@ -243,3 +243,35 @@ func TestSignCertificate(t *testing.T) {
 		require.Equal(t, "certificate", string(actual))
 	})
 }
+
+func TestFallbacksAreDialedOnlyAfterEveryRelay(t *testing.T) {
+	for _, mode := range []replicaMode{modeStopped, modePartitioned} {
+		runWithHarness(t, func(t *testing.T, h *harness) {
+			h.startAgent(t)
+			relays := []string{"d", "e", "f"}
+			h.injectMessage(&protocol.ReplicaMessage{
+				ReplicaList: &protocol.ReplicaList{Addresses: append([]string{"a", "b", "c"}, relays...), FallbackAddresses: []string{"a", "b", "c"}},
+			})
+			h.injectMessage(&protocol.ReplicaMessage{PreferredAddress: "d"})
+			h.modes["d"], h.modes["e"] = modeStopped, mode
+			h.advanceClock(2 * time.Second)
+			require.Equal(t, "f", h.streams[0].address)
+
+			h.modes["f"] = modeStopped
+			h.advanceClock(time.Second)
+			require.NotContains(t, relays, h.streams[0].address)
+		})
+	}
+}
+
+// The wrong variants are DESIGN_ACKNOWLEDGE_SKIPPED_DELTA, DESIGN_IGNORE_SKIPPED_DELTA and NO_BASE_CHECK of test/models/relays.pml.
+func TestDeltaForAnotherBaseIsNeitherAppliedNorAcknowledgedAndCausesAResync(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		h.startAgent(t)
+		digest := h.agent.state.Table.Digest()
+		h.injectMessage(&protocol.ReplicaMessage{Delta: &protocol.Delta{BaseVersion: 2, Version: 3, DigestHigh: digest.High, DigestLow: digest.Low}})
+		require.NotEmpty(t, h.received[0].Acknowledgment.Rejection)
+		require.EqualValues(t, 1, h.getLastReport().Version)
+		require.EqualValues(t, 1, h.hellos[1].Version)
+	})
+}

@@ -31,13 +31,17 @@ const (
 	syntheticPeerPort = 7482
 )
 
-// ReplicaCount is the number of machines that are set aside for replicas.
-const ReplicaCount = 5
+// The numbers of machines that are set aside for voters and for relays.
+const (
+	ReplicaCount = 5
+	RelayCount   = 2
+)
 
 // A Deployment is a set of machines. Only its methods that send requests are safe for concurrent use.
 type Deployment struct {
 	// Replicas have no data until Initialize, Join or Restore is called.
 	Replicas [ReplicaCount]*Replica
+	Relays   [RelayCount]*Replica
 	// ProgramDirectory holds fabricctl, and the daemons of machines that are added later.
 	ProgramDirectory string
 
@@ -55,12 +59,21 @@ func New(directory, programDirectory string) (*Deployment, error) {
 	launcher := process.NewLauncher(process.Scheduling{PrepareThread: injection.ObserveSyncs})
 	d := &Deployment{ProgramDirectory: programDirectory, directory: directory, launcher: launcher}
 	for index := range d.Replicas {
-		ip := netip.AddrFrom4([4]byte{127, 1, 0, byte(index + 1)})
-		d.Replicas[index] = &Replica{Server: d.addServer(fmt.Sprintf("replica-%d", index+1), "fabric-controller", ip)}
-		d.Replicas[index].runFlags = []string{"--data-directory", d.Replicas[index].DataDirectory}
+		d.Replicas[index] = d.addReplica(fmt.Sprintf("replica-%d", index+1), index+1)
+	}
+	for index := range d.Relays {
+		d.Relays[index] = d.addReplica(fmt.Sprintf("relay-%d", index+1), ReplicaCount+index+1)
 	}
 	return d, nil
 }
+
+func (d *Deployment) addReplica(name string, lastOctet int) *Replica {
+	replica := &Replica{Server: d.addServer(name, "fabric-controller", netip.AddrFrom4([4]byte{127, 1, 0, byte(lastOctet)}))}
+	replica.runFlags = []string{"--data-directory", replica.DataDirectory}
+	return replica
+}
+
+func (d *Deployment) listControllers() []*Replica { return slices.Concat(d.Replicas[:], d.Relays[:]) }
 
 // Close kills all daemons and deletes their data. It keeps their logs.
 func (d *Deployment) Close() (err error) {

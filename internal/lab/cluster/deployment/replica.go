@@ -36,7 +36,7 @@ func (r *Replica) Initialize(ctx context.Context) (err error) {
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority)
-	for _, replica := range d.Replicas {
+	for _, replica := range d.listControllers() {
 		replica.transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
 		if replica.Client, err = replica.NewClient(d.token); err != nil {
 			return err
@@ -48,6 +48,11 @@ func (r *Replica) Initialize(ctx context.Context) (err error) {
 // Join erases the machine and adds it to the cluster of member.
 func (r *Replica) Join(ctx context.Context, member *Replica) error {
 	return r.install(ctx, member.getURL(), "join")
+}
+
+// JoinAsRelay is Join for a relay.
+func (r *Replica) JoinAsRelay(ctx context.Context, member *Replica) error {
+	return r.install(ctx, member.getURL(), "join", "--relay")
 }
 
 // Restore erases the machine and creates a cluster from backupFile.

@@ -94,7 +94,7 @@ func (s *Switch) openPorts() (err error) {
 
 // startProxies listens at each replica's address in the calling thread's namespace. The proxies dial from the deployment's.
 func (s *Switch) startProxies() error {
-	for _, replica := range s.deployment.Replicas {
+	for _, replica := range s.deployment.listControllers() {
 		listener, err := net.Listen("tcp4", replica.getAddress(streamPort).String())
 		if err != nil {
 			return err

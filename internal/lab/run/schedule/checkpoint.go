@@ -21,9 +21,9 @@ const (
 func (r *run) runCheckpoint() {
 	for _, step := range []func(){
 		r.queryPendingVersions, r.bootAllMachines, r.waitForCanaries,
-		r.endFaults, r.checkSavedWrites, r.recoverFromLostCommit, r.repairReplicas, r.finishRestore, r.queryPendingVersions,
+		r.endFaults, r.checkSavedWrites, r.recoverFromLostCommit, r.repairReplicas, r.finishRestore, r.repairRelays, r.queryPendingVersions,
 		r.repairHosts, r.createCanaries, r.waitForEnforcement, r.waitForAllowedFlows,
-		r.checkSavedWrites, r.compareReplicas, r.checkRevokedTokens,
+		r.checkSavedWrites, r.compareReplicas, r.compareRelays, r.checkRevokedTokens,
 	} {
 		r.runStep(step)
 	}
@@ -89,7 +89,9 @@ func (r *run) waitForVoters() {
 			if err != nil {
 				return fmt.Errorf("status of %s: %w", member.Name, err)
 			}
-			isCatchingUp := func(s client.ReplicaStatus) bool { return !s.Voter || s.Role != "leader" && s.Role != "follower" }
+			isCatchingUp := func(s client.ReplicaStatus) bool {
+				return !s.Relay && (!s.Voter || s.Role != "leader" && s.Role != "follower")
+			}
 			if !status.Quorum || slices.ContainsFunc(status.Replicas, isCatchingUp) {
 				return fmt.Errorf("%s has quorum=%t and replicas %+v", member.Name, status.Quorum, status.Replicas)
 			}

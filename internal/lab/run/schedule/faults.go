@@ -44,7 +44,7 @@ func (r *run) stopReplicas(count int) {
 // cutOffMachine drops all packets between m and the replicas. Its tunnels keep working.
 func (r *run) cutOffMachine(m *machine) {
 	r.logAction("cut off", "%s", m)
-	for _, replica := range r.replicas {
+	for _, replica := range r.listControllers() {
 		r.losses = append(r.losses, deployment.Loss{Source: m.IP, Destination: replica.IP, Percent: 100})
 		r.losses = append(r.losses, deployment.Loss{Source: replica.IP, Destination: m.IP, Percent: 100})
 	}
@@ -142,7 +142,7 @@ func (r *run) endFaults() {
 	r.logAction("end faults", "%d losses", len(r.losses))
 	r.losses, r.ledger.isUnavailable = nil, false
 	r.requireSuccess(r.deployment.SetLosses(r.ctx, nil))
-	for _, replica := range r.replicas {
+	for _, replica := range r.listControllers() {
 		r.repairNode(replica.node)
 		if replica.isMember {
 			r.startNode(replica.node)

@@ -40,6 +40,7 @@ func (r *run) drawProcedure() procedure {
 		{3, r.planHostRetirement}, {2, r.planMachineReplacement}, {1, r.planReinstallation}, {1, r.planHostAddition}, {1, r.planClone},
 		{2, r.planMembershipChange}, {2, r.planRestore},
 		{2, r.planTransientFault}, {2, r.planReplicaDamage}, {3, r.planSwitchDamage}, {4, r.planOutage},
+		{4 * min(len(r.relays), 1), r.planRelayFault},
 	})()
 	steps = slices.DeleteFunc(steps, func(func()) bool { return r.drawChance(omissionProbability) })
 	for index := 1; index < len(steps); index++ {

@@ -58,7 +58,7 @@ func (n *node) isHealthy() bool {
 }
 
 func (r *run) listNodes() (nodes []*node) {
-	for _, replica := range r.replicas {
+	for _, replica := range r.listControllers() {
 		nodes = append(nodes, replica.node)
 	}
 	for _, m := range r.machines {
@@ -160,7 +160,7 @@ func (r *run) checkExits() {
 			r.reportViolation(checkNoExit, "%v", err)
 		}
 	}
-	for _, replica := range r.replicas {
+	for _, replica := range r.listControllers() {
 		checkNode(replica.node, !replica.isIntact || replica.isDiskFull || r.recovery.rollbackStep != 0)
 	}
 	for _, m := range r.machines {

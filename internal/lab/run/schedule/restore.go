@@ -111,6 +111,7 @@ func (r *run) restoreBackup() {
 		}
 		former.isMember, former.isIntact = false, false
 	}
+	r.abandonRelays()
 	r.logAction("restore", "the backup of step %d on %s", r.recovery.backup.step, restored.Name)
 	r.discardSteps(r.recovery.backup)
 	r.requireSuccess(restored.Restore(r.ctx, r.getBackupFile()))
@@ -171,7 +172,7 @@ func (r *run) exemptForgottenMachines(ctx context.Context, member *replica) {
 func (r *run) isNamedByReachableTable(m *machine, hosts []client.HostStatus, probeTime time.Duration) bool {
 	return slices.ContainsFunc(r.machines, func(peer *machine) bool {
 		host := peer.findStatus(hosts)
-		isCutOff := slices.ContainsFunc(r.listMembers(), func(member *replica) bool { return !r.areConnected(peer.node, member.node) })
+		isCutOff := slices.ContainsFunc(r.listControllers(), func(member *replica) bool { return member.isMember && !r.areConnected(peer.node, member.node) })
 		return host.Connected && !peer.wasCloned && !isCutOff && (m.exchangeTimes[peer] >= probeTime || m.isNamedBy(peer.readStoredTable()))
 	})
 }

@@ -40,6 +40,8 @@ type Config struct {
 	ProgramDirectories []string
 	// ReleaseDirectory, if set, selects the upgrade from those programs instead of a random schedule.
 	ReleaseDirectory string
+	// HasNoRelays is for programs that lack relays.
+	HasNoRelays bool
 	// Timeout bounds the wait for each condition that must become true.
 	Timeout time.Duration
 	// Log receives a line for each step.
@@ -62,10 +64,10 @@ type run struct {
 	// random is seeded for each step, so that a difference in timing does not shift all later choices.
 	random *rand.Rand
 
-	replicas []*replica
-	machines []*machine
-	losses   []deployment.Loss
-	recovery recoveryState
+	replicas, relays []*replica
+	machines         []*machine
+	losses           []deployment.Loss
+	recovery         recoveryState
 
 	policy       policy
 	ledger       ledger
@@ -116,6 +118,8 @@ func (r *run) installCluster() {
 	first.isInstalled, first.isMember, first.isIntact = true, true, true
 	r.startNode(first.node)
 	r.repairReplicas()
+	r.addRelayMachines(r.config.getRelayCount())
+	r.repairRelays()
 	for range initialHostCount {
 		if m := r.addMachine(r.policy.allocateName("host")); m != nil {
 			r.reinstallUntilEnrolled(m)

@@ -21,7 +21,7 @@ type upgrade struct {
 }
 
 // upgradeCluster replaces the release's programs node by node as docs/operations.md says, and raises the
-// feature level. Two switches are cut off during the raise, and one of them still runs the release.
+// feature level. Two switches are cut off during the raise, and one of them still runs the release. A relay joins after it.
 func (r *run) upgradeCluster(programDirectories []string) {
 	u := &upgrade{run: r}
 	r.runStep(u.startTraffic)
@@ -38,7 +38,8 @@ func (r *run) upgradeCluster(programDirectories []string) {
 		r.deployment.ProgramDirectory = programDirectories[0]
 		r.cutOffMachine(machines[1])
 		r.cutOffMachine(machines[2])
-	}, u.raiseFeatureLevel, r.endFaults, func() { r.sleepFor(bootDuration) }, func() { u.restartNode(machines[2].node) }, r.waitForHosts)
+	}, u.raiseFeatureLevel, r.endFaults, func() { r.sleepFor(bootDuration) }, func() { u.restartNode(machines[2].node) }, r.waitForHosts,
+		func() { r.addRelayMachines(1) }, r.repairRelays, r.waitForHosts)
 	// Every node must also open what it has stored since the raise.
 	for _, n := range r.listNodes() {
 		steps = append(steps, func() { u.restartNode(n) })
@@ -89,7 +90,23 @@ func (u *upgrade) checkRefusals() {
 	for _, member := range u.listMembers() {
 
 		u.checkRefusal(member, client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: targetFeatureLevel}, "level")
+		u.checkRelayRefusal(member)
 	}
+}
+
+func (u *upgrade) checkRelayRefusal(member *replica) {
+	u.waitUntil(checkFeatureGate, func(ctx context.Context) error {
+		_, err := member.Client.AddReplica(ctx, client.Replica{
+			Name: "early-relay", APIAddress: "127.1.0.99:1", PeerAddress: "127.1.0.99:2", SwitchAddress: "127.1.0.99:3", Relay: true,
+		})
+		if err == nil {
+			u.reportViolation(checkFeatureGate, "%s accepted a relay in mid-upgrade", member.Name)
+		}
+		if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Status < http.StatusInternalServerError {
+			return nil
+		}
+		return err
+	})
 }
 
 // waitForHostsConnected is needed before a refusal, because the raise ignores disconnected switches.

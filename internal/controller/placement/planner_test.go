@@ -1,0 +1,208 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type testSwitch struct {
+	moveCount int
+	// declines makes it ignore redirects.
+	declines bool
+}
+
+type testStream struct {
+	*testSwitch
+	previousAddress string
+	helloTime       time.Time
+	isClosed        bool
+}
+
+func (s *testStream) GetOrigin() (string, time.Time) { return s.previousAddress, s.helloTime }
+func (s *testStream) IsClosed() bool                 { return s.isClosed }
+
+type testReplica struct {
+	Replica
+	planner Planner[*testStream]
+	streams []*testStream
+}
+
+// A fleet advances in steps of Interval, in which each redirect completes.
+type fleet struct {
+	now           time.Time
+	random        *rand.Rand
+	replicas      []*testReplica
+	redirectCount int
+}
+
+func newFleet(voterCount, relayCount int) *fleet {
+	f := &fleet{now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 2))}
+	for index := range voterCount + relayCount {
+		f.addReplica(index >= voterCount)
+	}
+	return f
+}
+
+func (f *fleet) addReplica(isRelay bool) *testReplica {
+	added := &testReplica{Replica: Replica{Address: fmt.Sprint(len(f.replicas)), IsRelay: isRelay, IsRunning: true}}
+	f.replicas = append(f.replicas, added)
+	return added
+}
+
+func (f *fleet) connect(s *testSwitch, replica *testReplica, previousAddress string) {
+	s.moveCount++
+	replica.streams = append(replica.streams, &testStream{testSwitch: s, previousAddress: previousAddress, helloTime: f.now})
+}
+
+// addSwitches gives count switches to random ones of replicas.
+func (f *fleet) addSwitches(count int, replicas []*testReplica) {
+	for range count {
+		f.connect(&testSwitch{moveCount: -1}, replicas[f.random.IntN(len(replicas))], "")
+	}
+}
+
+// stopReplica moves its switches to random ones of survivors.
+func (f *fleet) stopReplica(failed *testReplica, survivors []*testReplica) {
+	survivors = slices.DeleteFunc(slices.Clone(survivors), func(replica *testReplica) bool { return replica == failed })
+	for _, stream := range failed.streams {
+		f.connect(stream.testSwitch, survivors[f.random.IntN(len(survivors))], failed.Address)
+	}
+	failed.IsRunning, failed.streams, failed.planner = false, nil, Planner[*testStream]{}
+}
+
+func (f *fleet) advance(duration time.Duration) {
+	for range duration / Interval {
+		f.now = f.now.Add(Interval)
+		var replicas []Replica
+		for _, replica := range f.replicas {
+			replica.StreamCount = len(replica.streams)
+			replicas = append(replicas, replica.Replica)
+		}
+		for index, replica := range f.replicas {
+			if replica.IsRunning {
+				f.followRedirects(replica, View{replicas[index], slices.Delete(slices.Clone(replicas), index, index+1)})
+			}
+		}
+	}
+}
+
+func (f *fleet) followRedirects(replica *testReplica, view View) {
+	redirects := replica.planner.PlanRedirects(f.now, view, func() []*testStream { return replica.streams })
+	for _, address := range slices.Sorted(maps.Keys(redirects)) {
+		target := f.replicas[slices.IndexFunc(f.replicas, func(other *testReplica) bool { return other.Address == address })]
+		for _, stream := range redirects[address] {
+			if f.redirectCount++; !stream.declines {
+				stream.isClosed = true
+				f.connect(stream.testSwitch, target, "")
+			}
+		}
+	}
+	replica.streams = slices.DeleteFunc(replica.streams, (*testStream).IsClosed)
+}
+
+func listSwitches(replicas ...*testReplica) (switches []*testSwitch) {
+	for _, replica := range replicas {
+		for _, stream := range replica.streams {
+			switches = append(switches, stream.testSwitch)
+		}
+	}
+	return switches
+}
+
+func requireEvenSpread(t *testing.T, replicas []*testReplica) {
+	t.Helper()
+	mean := float64(len(listSwitches(replicas...))) / float64(len(replicas))
+	for _, replica := range replicas {
+		require.InDelta(t, mean, len(replica.streams), mean/6, replica.Address)
+	}
+}
+
+func TestAddedReplicaGetsItsShareAndNoSwitchMovesTwice(t *testing.T) {
+	for _, count := range []int{2, 12, 23} {
+		f := newFleet(0, count)
+		f.addSwitches(1000*count, f.replicas)
+		f.advance(time.Second)
+		added := f.addReplica(true)
+		f.advance(time.Minute)
+		requireEvenSpread(t, f.replicas)
+		require.Len(t, added.streams, f.redirectCount)
+	}
+}
+
+func TestRepeatedFaultsMoveOnlyTheSwitchesOfTheFailedReplica(t *testing.T) {
+	for _, test := range []struct{ voterCount, relayCount, decliningPercent int }{{3, 0, 0}, {3, 0, 10}, {3, 2, 0}, {3, 12, 10}} {
+		f := newFleet(test.voterCount, test.relayCount)
+		servers := f.replicas[min(test.relayCount, 1)*test.voterCount:]
+		f.addSwitches(15_000, servers)
+		f.advance(time.Second)
+		for round := range 3 {
+			for _, s := range listSwitches(servers...) {
+				s.moveCount, s.declines = 0, false
+			}
+			failed := servers[round%len(servers)]
+			isDisplaced := map[*testSwitch]bool{}
+			for _, s := range listSwitches(failed) {
+				isDisplaced[s], s.declines = true, f.random.IntN(100) < test.decliningPercent
+			}
+			f.stopReplica(failed, servers)
+			f.advance(5 * time.Second)
+			failed.IsRunning = true
+			f.advance(15 * time.Second)
+			for _, s := range listSwitches(f.replicas...) {
+				require.LessOrEqual(t, s.moveCount, map[bool]int{true: 2}[isDisplaced[s]], "%+v, round %d", test, round)
+			}
+			requireEvenSpread(t, servers)
+		}
+	}
+}
+
+func TestVotersKeepOnlyTheSwitchesThatTheRelaysCannotTake(t *testing.T) {
+	f := newFleet(3, 2)
+	voters, relays := f.replicas[:3], f.replicas[3:]
+	f.addSwitches(12_000, voters)
+	for _, relay := range relays {
+		relay.StreamCapacity = 4000
+	}
+	f.advance(time.Minute)
+	for _, relay := range relays {
+		require.InDelta(t, 3800, len(relay.streams), 200)
+	}
+	f.addReplica(true)
+	f.advance(time.Minute)
+	require.Empty(t, listSwitches(voters...))
+	requireEvenSpread(t, f.replicas[3:])
+}
+
+func TestRedirectsThatFailAreFewAndNotRepeatedWithinAMinute(t *testing.T) {
+	f := newFleet(3, 0)
+	f.addSwitches(10_000, f.replicas[:1])
+	for _, s := range listSwitches(f.replicas...) {
+		s.declines = true
+	}
+	f.advance(30 * time.Second)
+	require.LessOrEqual(t, f.redirectCount, maxRedirectCount*int(30*time.Second/redirectTimeout))
+	require.Len(t, f.replicas[0].planner.redirectTimes, f.redirectCount)
+}
+
+func TestRedirectsBackOffWhileTheyAreFollowedByLags(t *testing.T) {
+	f := newFleet(1, 1)
+	voter, relay := f.replicas[0], f.replicas[1]
+	f.addSwitches(2000, f.replicas[:1])
+	episodeCount := 0
+	for endTime := f.now.Add(5 * time.Minute); f.now.Before(endTime); f.advance(Interval) {
+		if len(relay.streams) > 1000 { // It cannot carry them, and they return.
+			episodeCount++
+			f.stopReplica(relay, []*testReplica{voter})
+			relay.IsRunning, relay.IsLagging = true, true
+			f.advance(2 * time.Second)
+			relay.IsLagging = false
+		}
+	}
+	require.InDelta(t, 7, episodeCount, 1)
+}
