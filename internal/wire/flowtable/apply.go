@@ -148,8 +148,7 @@ func (b *tableBuilder) executeInstruction(next instruction) error {
 		if err := next.entry.validate(); err != nil {
 			return fmt.Errorf("network %d: %w", b.selected.networkID, err)
 		}
-		// The copy keeps one long-lived entry from retaining the whole part.
-		b.putEntry(Entry(strings.Clone(string(next.entry))))
+		b.putEntry(next.entry)
 	default:
 		return fmt.Errorf("%w: unexpected opcode %d", ErrMalformed, next.opcode)
 	}
@@ -185,18 +184,21 @@ func (b *tableBuilder) removeSegment(networkID uint64) {
 	}
 	b.table.digest = b.table.digest.Subtract(removed.digest)
 	// Either the host or the segment may have thousands of ports.
-	for _, kind := range endpointKinds {
-		listIDs := b.table.localEndpoints.Keys
-		if entries := &removed.entries[kind]; entries.Len() < b.table.localEndpoints.Len() {
-			listIDs = entries.Keys
+	if removed.Len() >= b.table.localEndpoints.Len() {
+		for _, id := range b.table.localEndpoints.Keys() {
+			b.removeLocalEndpoint(networkID, id)
 		}
-		for _, id := range listIDs() {
+		return
+	}
+	for _, kind := range endpointKinds {
+		for id := range removed.iterateKind(kind) {
 			b.removeLocalEndpoint(networkID, id)
 		}
 	}
 }
 
 func (b *tableBuilder) putEntry(entry Entry) {
+	entry = Entry(strings.Clone(string(entry))) // An index must not retain the whole part or page.
 	previousDigest := b.selected.digest
 	b.recordChange(b.selected.put(entry), entry, previousDigest)
 	if !entry.Key().Kind.IsEndpoint() {

@@ -70,7 +70,7 @@ func (a *segmentAudit) checkSegment() bool {
 	installed := a.segment
 	var digest Digest
 	for kind := range kindCount {
-		for id, entry := range installed.entries[kind].Scan {
+		for id, entry := range installed.iterateKind(kind) {
 			if entry.Key() != (Key{kind, id}) || !a.checkIndexes(kind, entry) {
 				return false
 			}

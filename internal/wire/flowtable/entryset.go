@@ -2,7 +2,11 @@ package flowtable
 
 import (
 	"iter"
+	"slices"
+	"sync"
 	"sync/atomic"
+
+	"norvale.example/fabric/internal/wire/packed"
 )
 
 // An EntrySet is the immutable content of one segment. It is safe for concurrent use.
@@ -10,19 +14,41 @@ type EntrySet struct {
 	networkID uint64
 	digest    Digest
 	size      int
-	entries   [kindCount]tree[Entry]
+	entries   packed.Map             // By storedKey.
 	addition  atomic.Pointer[Update] // Cached result of EncodeAddition.
 }
 
 // NewEntrySet returns the empty segment of a network.
 func NewEntrySet(networkID uint64) *EntrySet { return &EntrySet{networkID: networkID} }
 
-// BuildEntrySet returns the segment of a network that has entries. Unlike Apply, it encodes no update.
+type keyedEntry struct {
+	key   Key
+	entry Entry
+}
+
+// buildBuffers is the reusable memory of BuildEntrySet.
+type buildBuffers struct {
+	sorted []keyedEntry
+	pages  packed.Builder
+}
+
+var buildBufferPool = sync.Pool{New: func() any { return new(buildBuffers) }}
+
+// BuildEntrySet returns the segment of a network that has entries, whose keys must be distinct. Unlike Apply, it encodes no update.
 func BuildEntrySet(networkID uint64, entries []Entry) *EntrySet {
-	set := NewEntrySet(networkID)
+	set, buffers := NewEntrySet(networkID), buildBufferPool.Get().(*buildBuffers)
+	defer buildBufferPool.Put(buffers)
+	sorted := buffers.sorted[:0]
 	for _, entry := range entries {
-		set.put(entry)
+		sorted = append(sorted, keyedEntry{entry.Key(), entry})
 	}
+	slices.SortFunc(sorted, func(a, b keyedEntry) int { return a.key.compare(b.key) })
+	for _, next := range sorted {
+		buffers.pages.Append(string(next.key.store(new(storedKey))), []byte(next.entry))
+		set.addToDigest(next.entry)
+	}
+	clear(sorted)
+	set.entries, buffers.sorted = buffers.pages.Finish(), sorted
 	return set
 }
 
@@ -33,29 +59,42 @@ func (s *EntrySet) NetworkID() uint64 { return s.networkID }
 func (s *EntrySet) Digest() Digest { return s.digest }
 
 // Len returns the number of entries.
-func (s *EntrySet) Len() (entryCount int) {
-	for kind := range s.entries {
-		entryCount += s.entries[kind].Len()
-	}
-	return entryCount
-}
+func (s *EntrySet) Len() int { return s.entries.Len() }
 
 // Size returns the sum of the entries' lengths in bytes.
 func (s *EntrySet) Size() int { return s.size }
 
 // Get returns the entry with the given key.
-func (s *EntrySet) Get(key Key) (Entry, bool) { return s.entries[key.Kind].Get(key.ID) }
+func (s *EntrySet) Get(key Key) (Entry, bool) {
+	value, exists := s.entries.Get(string(key.store(new(storedKey))))
+	return loadEntry(value), exists
+}
+
+// getFloor returns the entry of key's kind with the highest id that is at most that of key.
+func (s *EntrySet) getFloor(key Key) (Entry, bool) {
+	floorKey, value, exists := s.entries.GetFloor(string(key.store(new(storedKey))))
+	if !exists || loadKey(floorKey).Kind != key.Kind {
+		return "", false
+	}
+	return loadEntry(value), true
+}
+
+// ascend yields the entries from first on. It gets their keys without reading them.
+func (s *EntrySet) ascend(first Key, yield func(Key, Entry) bool) {
+	s.entries.Ascend(string(first.store(new(storedKey))), func(key, value []byte) bool { return yield(loadKey(key), loadEntry(value)) })
+}
+
+// iterateKind yields the ids and entries of one kind, in order.
+func (s *EntrySet) iterateKind(kind Kind) iter.Seq2[uint64, Entry] {
+	return func(yield func(uint64, Entry) bool) {
+		s.ascend(Key{Kind: kind}, func(key Key, entry Entry) bool { return key.Kind == kind && yield(key.ID, entry) })
+	}
+}
 
 // All iterates over the entries in key order.
 func (s *EntrySet) All() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for kind := range s.entries {
-			for _, entry := range s.entries[kind].Scan {
-				if !yield(entry) {
-					return
-				}
-			}
-		}
+		s.entries.Scan(func(_, value []byte) bool { return yield(loadEntry(value)) })
 	}
 }
 
@@ -84,30 +123,32 @@ func (s *EntrySet) Apply(puts []Entry, deletes []Key) (*EntrySet, Update) {
 
 // copyFrom makes the unpublished set s a modifiable copy of original.
 func (s *EntrySet) copyFrom(original *EntrySet) {
-	s.networkID, s.digest, s.size, s.entries = original.networkID, original.digest, original.size, original.entries
-	for kind := range s.entries {
-		s.entries[kind].cloneForWrite()
-	}
+	s.networkID, s.digest, s.size, s.entries = original.networkID, original.digest, original.size, original.entries.CopyImmutable()
 }
 
-// put stores entry and returns the entry that it replaces, or "".
+// put stores a copy of entry and returns the entry that it replaces, or "".
 func (s *EntrySet) put(entry Entry) Entry {
-	key := entry.Key()
-	previous, existed := s.entries[key.Kind].Set(key.ID, entry)
-	if existed {
-		s.digest = s.digest.Subtract(hashEntry(s.networkID, previous))
-	}
-	s.digest = s.digest.Add(hashEntry(s.networkID, entry))
-	s.size += len(entry) - len(previous)
+	previous := Entry(s.entries.Swap(string(entry.Key().store(new(storedKey))), []byte(entry)))
+	s.addToDigest(entry)
+	s.subtractFromDigest(previous)
 	return previous
 }
 
 // delete removes and returns the entry with the given key, or returns "".
 func (s *EntrySet) delete(key Key) Entry {
-	previous, existed := s.entries[key.Kind].Delete(key.ID)
-	if existed {
-		s.digest = s.digest.Subtract(hashEntry(s.networkID, previous))
-	}
-	s.size -= len(previous)
+	previous := Entry(s.entries.Take(string(key.store(new(storedKey)))))
+	s.subtractFromDigest(previous)
 	return previous
+}
+
+// addToDigest also adds to the size.
+func (s *EntrySet) addToDigest(entry Entry) {
+	s.digest, s.size = s.digest.Add(hashEntry(s.networkID, entry)), s.size+len(entry)
+}
+
+// subtractFromDigest ignores "".
+func (s *EntrySet) subtractFromDigest(entry Entry) {
+	if entry != "" {
+		s.digest, s.size = s.digest.Subtract(hashEntry(s.networkID, entry)), s.size-len(entry)
+	}
 }

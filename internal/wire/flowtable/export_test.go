@@ -2,7 +2,7 @@ package flowtable
 
 // ReplaceStoredEntry simulates memory corruption of an entry, leaving digests and indexes unchanged.
 func (t *Table) ReplaceStoredEntry(networkID uint64, key Key, entry Entry) {
-	t.GetSegment(networkID).entries[key.Kind].Set(key.ID, entry)
+	t.GetSegment(networkID).entries.Set(string(key.store(new(storedKey))), []byte(entry))
 }
 
 // IndexCorruptions holds, by index name, a function that removes one item from that index of network 1.

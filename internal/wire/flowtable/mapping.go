@@ -132,7 +132,7 @@ func (s *EntrySet) GetAllocation(address netip.Addr) (MappingView, bool) {
 // findFloorMapping returns the last mapping of address that starts at or below port.
 func (t *Table) findFloorMapping(address netip.Addr, port uint16) (MappingView, bool) {
 	if set := t.GetSegment(GatewayTableID); set != nil {
-		if entry, found := set.entries[KindMapping].GetFloor(GetMappingID(address, port)); found {
+		if entry, found := set.getFloor(Key{KindMapping, GetMappingID(address, port)}); found {
 			view := entry.decodeMappingView()
 			return view, view.Address == address
 		}

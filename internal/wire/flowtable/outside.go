@@ -137,7 +137,7 @@ func (d *decoder) readWholeBinding() Binding {
 func (t *Table) Gateways() iter.Seq[Gateway] {
 	return func(yield func(Gateway) bool) {
 		if set := t.GetSegment(GatewayListID); set != nil {
-			set.entries[KindGateway].Scan(func(_ uint64, entry Entry) bool { return yield(entry.decodeGateway()) })
+			set.iterateKind(KindGateway)(func(_ uint64, entry Entry) bool { return yield(entry.decodeGateway()) })
 		}
 	}
 }
@@ -172,7 +172,7 @@ func (e Entry) decodePool() Pool {
 // ListPools returns the pools in id order. Only a gateway has any.
 func (t *Table) ListPools() (pools []Pool) {
 	if set := t.GetSegment(GatewayTableID); set != nil {
-		for _, entry := range set.entries[KindPool].Scan {
+		for _, entry := range set.iterateKind(KindPool) {
 			pools = append(pools, entry.decodePool())
 		}
 	}

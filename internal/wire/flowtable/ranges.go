@@ -43,16 +43,8 @@ func getRootPartSize(entryCount uint64) (size uint64) {
 	return size
 }
 
-// scanKeys is All with the keys, which it gets without reading an entry.
-func (s *EntrySet) scanKeys(yield func(Key, Entry) bool) {
-	for kind := range s.entries {
-		for id, entry := range s.entries[kind].Scan {
-			if !yield(Key{Kind(kind), id}, entry) {
-				return
-			}
-		}
-	}
-}
+// scanKeys is All with the keys.
+func (s *EntrySet) scanKeys(yield func(Key, Entry) bool) { s.ascend(Key{}, yield) }
 
 // appendNextKey encodes key as an increment of previous, or as 0 and the whole key.
 func appendNextKey(buffer []byte, previous, key Key) []byte {

@@ -15,7 +15,7 @@ func (s *segment) updateClassifier(entry Entry, update func(*classifier, indexed
 		return
 	}
 	s.ruleChangeCount++
-	s.needsRebuild = int(s.ruleChangeCount) > minRebuildChangeCount+s.entries[KindRule].Len()/rebuildDivisor
+	s.needsRebuild = int(s.ruleChangeCount) > minRebuildChangeCount+int(s.ruleCount)/rebuildDivisor
 	if direction, rule, canMatch := indexRule(s.networkID, entry); canMatch {
 		update(&s.classifiers[direction], rule)
 	}
@@ -31,9 +31,9 @@ func (s *segment) finishClassifiers() {
 }
 
 func (s *segment) rebuildClassifiers() {
-	rules := make([]indexedRule, 0, s.entries[KindRule].Len())
+	rules := make([]indexedRule, 0, int(s.ruleCount))
 	var keysByDirection [2][]sortKey
-	for _, entry := range s.entries[KindRule].Scan {
+	for _, entry := range s.iterateKind(KindRule) {
 		if direction, rule, canMatch := indexRule(s.networkID, entry); canMatch {
 			keysByDirection[direction] = append(keysByDirection[direction], newSortKey(&rule, len(rules)))
 			rules = append(rules, rule)

@@ -38,11 +38,11 @@ func (s *EntrySet) selectPathEntries(flow *Flow) *EntrySet {
 	if entry, found := s.Get(Key{KindNetwork, s.networkID}); found {
 		subset.put(entry)
 	}
-	for _, entry := range s.entries[KindPeer].Scan {
+	for _, entry := range s.iterateKind(KindPeer) {
 		subset.put(entry)
 	}
 	for _, kind := range endpointKinds {
-		for id, entry := range s.entries[kind].Scan {
+		for id, entry := range s.iterateKind(kind) {
 			if endpoint := entry.decodeEndpoint(s.networkID); id == flow.SourcePortID || endpoint.HasAddress(flow.DestinationIP) {
 				subset.put(entry)
 			}
@@ -54,7 +54,7 @@ func (s *EntrySet) selectPathEntries(flow *Flow) *EntrySet {
 // copyDecidingRules adds to subset the rule that decides each query. queries is indexed by Direction.
 func (s *EntrySet) copyDecidingRules(queries [2][]ruleQuery, subset *EntrySet) {
 	decidingRules := map[*ruleQuery]indexedRule{}
-	for _, entry := range s.entries[KindRule].Scan {
+	for _, entry := range s.iterateKind(KindRule) {
 		direction, rule, canMatch := indexRule(s.networkID, entry)
 		for index := range queries[direction] {
 			query := &queries[direction][index]

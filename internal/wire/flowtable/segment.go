@@ -6,8 +6,7 @@ import (
 	"net/netip"
 )
 
-// A segment is an EntrySet with the indexes that a switch forwards by. The
-// indexes share the entries' bytes.
+// A segment is an EntrySet with the indexes that a switch forwards by.
 type segment struct {
 	EntrySet
 	revision           uint64
@@ -15,6 +14,7 @@ type segment struct {
 	// peersByAddress is keyed by the first address of each CIDR. The CIDRs are disjoint.
 	peersByAddress tree[Entry]
 	classifiers    [2]classifier // By Direction.
+	ruleCount      int32
 	// ruleChangeCount and needsRebuild describe the delta that creates this revision.
 	ruleChangeCount int32
 	needsRebuild    bool
@@ -26,6 +26,7 @@ func newSegment(networkID, revision uint64) *segment {
 
 func (s *segment) clone(revision uint64) *segment {
 	cloned := &segment{revision: revision, endpointsByAddress: s.endpointsByAddress, peersByAddress: s.peersByAddress, classifiers: s.classifiers}
+	cloned.ruleCount = s.ruleCount
 	cloned.copyFrom(&s.EntrySet)
 	cloned.endpointsByAddress.cloneForWrite()
 	cloned.peersByAddress.cloneForWrite()
@@ -67,6 +68,7 @@ func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], k
 // updateIndexes replaces removed with added, which has the same key. Either entry may be "".
 func (s *segment) updateIndexes(removed, added Entry) {
 	if cmp.Or(removed, added).Key().Kind == KindRule {
+		s.ruleCount += int32(min(len(added), 1) - min(len(removed), 1))
 		s.updateClassifier(removed, (*classifier).remove)
 		s.updateClassifier(added, (*classifier).insert)
 		return

@@ -61,7 +61,7 @@ func (t *Table) findSender(networkID, sourceID uint64, sourceIP netip.Addr, depe
 		return Endpoint{}, false
 	}
 	for _, kind := range endpointKinds {
-		if entry, found := installed.entries[kind].Get(sourceID); found {
+		if entry, found := installed.Get(Key{kind, sourceID}); found {
 			if endpoint := entry.decodeEndpoint(installed.networkID); endpoint.HasAddress(sourceIP) {
 				return endpoint, true
 			}

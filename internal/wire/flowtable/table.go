@@ -96,7 +96,7 @@ func (t *Table) GetNetwork(networkID uint64) (Network, bool) {
 // ListPeers returns the direct peers of a network, in network id order.
 func (t *Table) ListPeers(networkID uint64) (peers []Peer) {
 	if set := t.GetSegment(networkID); set != nil {
-		for _, entry := range set.entries[KindPeer].Scan {
+		for _, entry := range set.iterateKind(KindPeer) {
 			peers = append(peers, entry.decodePeer())
 		}
 	}

@@ -45,15 +45,31 @@ func (m *Map) Ascend(first string, yield func(key, value []byte) bool) { m.root.
 func (m *Map) Scan(yield func(key, value []byte) bool) { m.root.ascend("", yield) }
 
 // Set stores a copy of value, which must not be a result of m.
-func (m *Map) Set(key string, value []byte) {
-	if sibling, siblingKey := m.root.set(key, value, true); sibling.count > 0 {
+func (m *Map) Set(key string, value []byte) { m.set(key, value, nil) }
+
+// Swap is Set that returns a copy of the previous value, or "".
+func (m *Map) Swap(key string, value []byte) (previous string) {
+	m.set(key, value, &previous)
+	return previous
+}
+
+func (m *Map) set(key string, value []byte, previous *string) {
+	if sibling, siblingKey := m.root.set(key, value, true, previous); sibling.count > 0 {
 		m.root = node{items: page(nil).appendItem(siblingKey, nil), children: []node{m.root, sibling}, count: m.root.count + sibling.count}
 	}
 }
 
 // Delete removes key.
-func (m *Map) Delete(key string) (existed bool) {
-	if !m.root.delete(key) {
+func (m *Map) Delete(key string) (existed bool) { return m.delete(key, nil) }
+
+// Take is Delete that returns a copy of the value, or "".
+func (m *Map) Take(key string) (previous string) {
+	m.delete(key, &previous)
+	return previous
+}
+
+func (m *Map) delete(key string, previous *string) (existed bool) {
+	if !m.root.delete(key, previous) {
 		return false
 	}
 	for len(m.root.children) == 1 {
@@ -69,4 +85,6 @@ func (m *Map) Delete(key string) (existed bool) {
 
 // ShortenWrittenValues calls shorten for each value that was set since the last Copy, and for the others in its page. shorten may
 // modify the value, and returns the length to keep.
-func (m *Map) ShortenWrittenValues(shorten func(value []byte) int) { m.root.shortenWrittenValues(shorten) }
+func (m *Map) ShortenWrittenValues(shorten func(value []byte) int) {
+	m.root.shortenWrittenValues(shorten)
+}

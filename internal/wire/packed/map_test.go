@@ -18,16 +18,23 @@ type modeledMap struct {
 	expected map[string]string
 }
 
-func (m *modeledMap) copyMap() *modeledMap { return &modeledMap{m.actual.Copy(), maps.Clone(m.expected)} }
+func (m *modeledMap) copyMap() *modeledMap {
+	return &modeledMap{m.actual.Copy(), maps.Clone(m.expected)}
+}
 
 func (m *modeledMap) setValue(key, value string) {
-	m.actual.Set(key, []byte(value))
+	if previous := m.actual.Swap(key, []byte(value)); previous != m.expected[key] {
+		panic(fmt.Sprintf("key %q had the value %q, expected %q", key, previous, m.expected[key]))
+	}
 	m.expected[key] = value
 }
 
 func (m *modeledMap) deleteKey(t *testing.T, key string) {
-	_, existed := m.expected[key]
-	require.Equal(t, existed, m.actual.Delete(key))
+	if expected, existed := m.expected[key]; len(key)%2 == 0 {
+		require.Equal(t, existed, m.actual.Delete(key))
+	} else {
+		require.Equal(t, expected, m.actual.Take(key))
+	}
 	delete(m.expected, key)
 }
 
@@ -88,6 +95,29 @@ func TestMapAndItsCopiesEqualTheirReferences(t *testing.T) {
 			}
 			require.Zero(t, current.actual)
 		}
+	}
+}
+
+func TestBuiltMapEqualsItsReferenceAfterWrites(t *testing.T) {
+	var builder Builder
+	for _, itemCount := range []int{0, 1, maxItemCount, maxItemCount + 1, maxItemCount*maxChildCount + 1, 5000} {
+		built := modeledMap{expected: map[string]string{}}
+		for index := range itemCount {
+			key := fmt.Sprintf("%05d", 2*index)
+			builder.Append(key, []byte(key))
+			built.expected[key] = key
+		}
+		built.actual = builder.Finish()
+		for index := range 2*itemCount + 1 {
+			if key := fmt.Sprintf("%05d", index); index%3 == 0 {
+				built.setValue(key, "set")
+			} else if index%500 == 1 {
+				built.requireEqual(t, key)
+			} else if index > itemCount {
+				built.deleteKey(t, key)
+			}
+		}
+		built.requireEqual(t, "00100")
 	}
 }
 

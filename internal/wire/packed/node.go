@@ -32,16 +32,17 @@ func (n *node) unshareBranch() {
 }
 
 // set returns the new right sibling of n with its first key, or an empty node. isLast is set for the last node of a level.
-func (n *node) set(key string, value []byte, isLast bool) (sibling node, siblingKey []byte) {
+func (n *node) set(key string, value []byte, isLast bool, previous *string) (sibling node, siblingKey []byte) {
 	floor := n.items.findFloor(key)
 	if n.children == nil {
+		n.items.copyValue(floor, previous)
 		return n.setInLeaf(floor, key, value, isLast)
 	}
 	n.unshareBranch()
 	index := floor.index + 1
 	child, isLast := &n.children[index], isLast && index == len(n.children)-1
 	n.count -= child.count
-	sibling, siblingKey = child.set(key, value, isLast)
+	sibling, siblingKey = child.set(key, value, isLast, previous)
 	n.count += child.count + sibling.count
 	if sibling.count == 0 {
 		return node{}, nil
@@ -65,12 +66,16 @@ func (n *node) set(key string, value []byte, isLast bool) (sibling node, sibling
 	return sibling, siblingKey
 }
 
+// isFull reports whether a leaf has no room for an item.
+func (n *node) isFull(key string, value []byte) bool {
+	return n.count == maxItemCount || n.count > 0 && len(n.items)+2+len(key)+len(value) > maxPageSize
+}
+
 func (n *node) setInLeaf(floor position, key string, value []byte, isLast bool) (sibling node, siblingKey []byte) {
 	if !floor.isEqual {
 		floor.start = floor.end
 		// Ascending keys leave the pages full.
-		isFull := n.count == maxItemCount || len(n.items)+len(key)+len(value)+2 > maxPageSize
-		if isFull && isLast && n.count > 0 && floor.end == len(n.items) {
+		if isLast && floor.end == len(n.items) && n.isFull(key, value) {
 			sibling = node{items: page(nil).putItem(0, 0, key, value, false), count: 1}
 			siblingKey, _, _ = sibling.items.readItem(0)
 			if cap(n.items) > len(n.items)*9/8 {
@@ -92,17 +97,17 @@ func (n *node) setInLeaf(floor position, key string, value []byte, isLast bool) 
 	return sibling, siblingKey
 }
 
-func (n *node) delete(key string) (existed bool) {
+func (n *node) delete(key string, previous *string) (existed bool) {
 	floor := n.items.findFloor(key)
 	if n.children == nil {
-		if floor.isEqual {
+		if n.items.copyValue(floor, previous); floor.isEqual {
 			n.items, n.count, n.isShared = n.items.resizeRange(floor.start, floor.end, 0, n.isShared), n.count-1, false
 		}
 		return floor.isEqual
 	}
 	n.unshareBranch()
 	index := floor.index + 1
-	if !n.children[index].delete(key) {
+	if !n.children[index].delete(key, previous) {
 		return false
 	}
 	if n.count--; n.count > 0 && n.children[index].count == 0 {

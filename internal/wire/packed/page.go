@@ -2,6 +2,7 @@ package packed
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -40,7 +41,13 @@ func (p page) findFloor(key string) position {
 			keyLength, valueLength, start = p.readLongHeader(offset)
 		}
 		current := p[start : start+keyLength]
-		if currentPrefix := getPrefix(current); currentPrefix >= prefix {
+		var currentPrefix uint64
+		if start+8 <= len(p) {
+			currentPrefix = binary.BigEndian.Uint64(p[start:]) &^ (math.MaxUint64 >> (8 * uint(keyLength)))
+		} else {
+			currentPrefix = getPrefix(current)
+		}
+		if currentPrefix >= prefix {
 			if currentPrefix > prefix || string(current) > key {
 				break
 			}
@@ -64,6 +71,14 @@ func getPrefix[Key string | ~[]byte](key Key) (prefix uint64) {
 		prefix |= uint64(key[index]) << (56 - 8*index)
 	}
 	return prefix
+}
+
+// copyValue stores the value of an equal floor in destination, unless that is nil.
+func (p page) copyValue(floor position, destination *string) {
+	if floor.isEqual && destination != nil {
+		_, value, _ := p.readItem(floor.start)
+		*destination = string(value)
+	}
 }
 
 // getOffset returns the start of the item at index.
