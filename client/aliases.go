@@ -149,6 +149,31 @@ const (
 	WatchProgressInterval           = apitypes.WatchProgressInterval
 )
 
+// The types of public addresses.
+type (
+	AddressPool     = apitypes.AddressPool
+	PoolUsage       = apitypes.PoolUsage
+	PortOutside     = apitypes.PortOutside
+	PublicIP        = apitypes.PublicIP
+	PublicIPTarget  = apitypes.PublicIPTarget
+	RestoredAddress = apitypes.RestoredAddress
+	SharedUsage     = apitypes.SharedUsage
+)
+
+// The constants of public addresses.
+const (
+	OperationAddressPoolCreate = apitypes.OperationAddressPoolCreate
+	OperationAddressPoolDelete = apitypes.OperationAddressPoolDelete
+	OperationPublicIPAttach    = apitypes.OperationPublicIPAttach
+	OperationPublicIPCreate    = apitypes.OperationPublicIPCreate
+	OperationPublicIPDelete    = apitypes.OperationPublicIPDelete
+	OperationPublicIPDetach    = apitypes.OperationPublicIPDetach
+	OperationPublicIPEnable    = apitypes.OperationPublicIPEnable
+	OutsideActive              = apitypes.OutsideActive
+	OutsideAddressDisabled     = apitypes.OutsideAddressDisabled
+	OutsideBlocksExhausted     = apitypes.OutsideBlocksExhausted
+)
+
 // The variables of package apitypes.
 var (
 	ErrEmptyMatchField = apitypes.ErrEmptyMatchField

@@ -28,6 +28,16 @@ type RestoreReport struct {
 	RevivedPorts      []RevivedPort      `json:"revived_ports,omitzero" doc:"The ports that are disabled, fenced, unbound or deleted on a switch that answered, but not in the restored state. They do not block the release."`
 	AddedRules        []string           `json:"added_rules,omitzero" doc:"While held: each rule of a network that no answering switch holds, as tenant/network/rule. It may have been revoked after the backup."`
 	Tokens            []Token            `json:"tokens" doc:"Every token. One that was revoked after the backup is valid again."`
+
+	DisabledPublicIPs []RestoredAddress `json:"disabled_public_ips,omitzero" doc:"The public IPs that are disabled, or that the release disables because no gateway's table confirms them. They do not block the release."`
+	LostPublicIPs     []RestoredAddress `json:"lost_public_ips,omitzero" doc:"While held: the allocations that a gateway has, and the restored state lacks."`
+}
+
+// A RestoredAddress is a public IP in which a restored state differs from the gateways.
+type RestoredAddress struct {
+	Address string `json:"address"`
+	Tenant  string `json:"tenant,omitzero" doc:"Absent if the restored state lacks the tenant."`
+	Name    string `json:"name,omitzero" doc:"Absent if the restored state lacks the public IP."`
 }
 
 // Values of DisconnectedPort.Change.

@@ -32,7 +32,7 @@ const (
 
 	OperationHostCreate       = "host_create"       // name, tunnel_address, rack?
 	OperationHostEnroll       = "host_enroll"       // name, tunnel_address?, rack?; creates or updates
-	OperationHostUpdate       = "host_update"       // name, tunnel_address?, rack?, former_machine_stopped?
+	OperationHostUpdate       = "host_update"       // name, tunnel_address?, rack?, former_machine_stopped?, gateway?
 	OperationHostFence        = "host_fence"        // name
 	OperationHostUnfence      = "host_unfence"      // name
 	OperationHostDecommission = "host_decommission" // name, tunnel_address?; needs the host fenced and without ports
@@ -53,8 +53,8 @@ type Operation struct {
 	Name   string `json:"name,omitempty"`
 
 	// The preconditions apply to the resource that the operation writes; 0 means that it does not exist.
-	// For network_create, port_create, peering_create and peering_request they apply to the tenant.
-	ExpectedID      *uint64 `json:"expected_id,omitzero" doc:"Precondition on the id of the resource, or of the tenant if the operation creates a network, port or peering. 0 means absent."`
+	// For network_create, port_create, public_ip_create, peering_create and peering_request they apply to the tenant.
+	ExpectedID      *uint64 `json:"expected_id,omitzero" doc:"Precondition on the id of the resource, or of the tenant if the operation creates a network, port, public IP or peering. 0 means absent."`
 	ExpectedVersion *uint64 `json:"expected_version,omitzero" doc:"Precondition on the version of the same resource as expected_id. 0 means absent."`
 
 	Networks []Network `json:"networks,omitempty"`
@@ -63,6 +63,11 @@ type Operation struct {
 	Rule     *Rule     `json:"rule,omitzero"`
 	Quota    *Quota    `json:"quota,omitzero"`
 	Token    *Token    `json:"token,omitzero"`
+
+	PublicIP *PublicIP       `json:"public_ip,omitzero"`
+	Target   *PublicIPTarget `json:"target,omitzero"`
+	CIDR     string          `json:"cidr,omitempty" doc:"The prefix of an address pool."`
+	Gateway  *bool           `json:"gateway,omitzero" doc:"Whether the host forwards between the tunnel and the outside."`
 
 	Host          string   `json:"host,omitempty"`
 	Groups        []string `json:"groups,omitzero"`

@@ -8,6 +8,8 @@ import (
 // An ordering key is the name of a tenant, or else starts with a slash.
 const (
 	providerKey = "/provider"
+	// The creation of a public IP may name any pool, by its address or by omission.
+	poolsKey    = "/pools"
 	hostPrefix  = "/host/"
 	tokenPrefix = "/token/"
 	// The creation or deletion of a tenant or a network keeps its order with other tenants' references to that name. Two references
@@ -57,6 +59,8 @@ func (k *OrderingKeys) addWrites(operation *Operation) {
 		k.addExclusive(providerKey, tokenPrefix+operation.Token.Name)
 	case operation.Type == OperationTokenDelete:
 		k.addExclusive(providerKey, tokenPrefix+operation.Name)
+	case operation.Type == OperationAddressPoolCreate, operation.Type == OperationAddressPoolDelete:
+		k.addExclusive(providerKey, poolsKey)
 	case operation.Type == OperationHostFence: // It waits only for the changes of its own host.
 		k.addExclusive(hostPrefix + operation.Name)
 	case operation.Type == OperationHostDecommission, operation.IsRestoreRelease():
@@ -87,6 +91,9 @@ func (k *OrderingKeys) addReferences(operation *Operation) {
 	}
 	if operation.Token != nil {
 		k.addHostReference(operation.Token.Host)
+	}
+	if operation.PublicIP != nil {
+		k.Awaited = append(k.Awaited, poolsKey)
 	}
 	k.addNetworkReference(operation.Tenant, operation.A, operation.B)
 	if operation.Rule != nil {

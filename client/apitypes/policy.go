@@ -8,6 +8,8 @@ type Policy struct {
 	Ports    []Port    `json:"ports"`
 	Rules    []Rule    `json:"rules"`
 	Peerings []Peering `json:"peerings"`
+
+	PublicIPs []PublicIP `json:"public_ips"`
 }
 
 // A Resource is a type of which a tenant's Policy has a list.
@@ -24,4 +26,5 @@ type Quota struct {
 	MaxPeerings      int `json:"max_peerings,omitzero"`
 	ChangesPerSecond int `json:"changes_per_second,omitzero"`
 	MaxTableBytes    int `json:"max_table_bytes,omitzero" doc:"Limits the tenant's table_bytes. Absent for the default, 128 MiB."`
+	MaxPublicIPs     int `json:"max_public_ips,omitzero"`
 }

@@ -23,19 +23,21 @@ type Host struct {
 
 	PrivilegedTunnelPort bool `json:"privileged_tunnel_port" doc:"Switches accept this host's packets only from a privileged UDP port."`
 	TunnelMTU            int  `json:"tunnel_mtu,omitzero" doc:"The largest guest MTU that the host's tunnel carries. Absent if unknown."`
+	Gateway              bool `json:"gateway,omitzero" doc:"The host forwards between the tunnel and the outside."`
 }
 
 // A Tenant is a customer. It owns networks, ports, rules and tokens.
 type Tenant struct {
-	Name         string `json:"name"`
-	Quota        Quota  `json:"quota" doc:"The effective quota, with defaults filled in."`
-	NetworkCount int    `json:"network_count"`
-	PortCount    int    `json:"port_count"`
-	RuleCount    int    `json:"rule_count"`
-	PeeringCount int    `json:"peering_count" doc:"Peerings and peering requests that this tenant initiated."`
-	TableBytes   int    `json:"table_bytes,omitzero" doc:"What its ports and rules take at most in the table of a switch."`
-	ID           uint64 `json:"id"`
-	Version      uint64 `json:"version" doc:"The last version that wrote the tenant or one of its networks, ports, rules or active peerings."`
+	Name          string `json:"name"`
+	Quota         Quota  `json:"quota" doc:"The effective quota, with defaults filled in."`
+	NetworkCount  int    `json:"network_count"`
+	PortCount     int    `json:"port_count"`
+	RuleCount     int    `json:"rule_count"`
+	PeeringCount  int    `json:"peering_count" doc:"Peerings and peering requests that this tenant initiated."`
+	PublicIPCount int    `json:"public_ip_count,omitzero"`
+	TableBytes    int    `json:"table_bytes,omitzero" doc:"What its ports and rules take at most in the table of a switch."`
+	ID            uint64 `json:"id"`
+	Version       uint64 `json:"version" doc:"The last version that wrote the tenant or one of its networks, ports, rules or active peerings."`
 }
 
 // A Network is an isolated address space. Its first usable address is the gateway.
@@ -64,7 +66,8 @@ type Port struct {
 	ID            uint64   `json:"id,omitzero" readOnly:"true"`
 	Version       uint64   `json:"version,omitzero" readOnly:"true"`
 
-	Limits *PortLimits `json:"limits,omitzero" doc:"Absent if the port has none. Tenant tokens can read but not change them."`
+	Limits  *PortLimits  `json:"limits,omitzero" doc:"Absent if the port has none. Tenant tokens can read but not change them."`
+	Outside *PortOutside `json:"outside,omitzero" readOnly:"true" doc:"Absent unless the port or its network has a public IP."`
 }
 
 // PortLimits bounds the traffic of one port. A zero field means no limit.

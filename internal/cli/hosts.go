@@ -69,10 +69,16 @@ func (a *application) newHostCommand() *cobra.Command {
 
 func (a *application) newHostUpdateCommand() *cobra.Command {
 	operation := &client.Operation{Type: client.OperationHostUpdate}
-	command := a.newHostWriteCommand("update NAME", "Change the tunnel address or rack of a host", operation)
+	var isGateway bool
+	command := a.newHostWriteCommand("update NAME", "Change the tunnel address or rack of a host, or make it a gateway", operation,
+		func(i *invocation, operation *client.Operation) error {
+			operation.Gateway = getIfSet(i.flags, "gateway", &isGateway)
+			return nil
+		})
+	command.Flags().BoolVar(&isGateway, "gateway", false, "forward between the tunnel and the outside; --gateway=false ends that")
 	command.Flags().BoolVar(&operation.FormerMachineStopped, "former-machine-stopped", false,
 		"declare that the switch at the former tunnel address has stopped; required to change the address")
-	command.MarkFlagsOneRequired("tunnel-address", "rack")
+	command.MarkFlagsOneRequired("tunnel-address", "rack", "gateway")
 	return command
 }
 
@@ -84,8 +90,8 @@ func (a *application) newHostDecommissionCommand() *cobra.Command {
 	return command
 }
 
-func (a *application) newHostWriteCommand(use, short string, operation *client.Operation) *cobra.Command {
-	command := a.newOperationCommand(use, short, operation, setName)
+func (a *application) newHostWriteCommand(use, short string, operation *client.Operation, steps ...operationStep) *cobra.Command {
+	command := a.newOperationCommand(use, short, operation, append(steps, setName)...)
 	command.Flags().StringVar(&operation.TunnelAddress, "tunnel-address", "", "Geneve endpoint as `IP[:PORT]`")
 	command.Flags().StringVar(&operation.Rack, "rack", "", "rack `name`")
 	return command
@@ -93,7 +99,7 @@ func (a *application) newHostWriteCommand(use, short string, operation *client.O
 
 func (a *application) newHostListCommand() *cobra.Command {
 	var rack string
-	var onlyPending, onlyDisconnected bool
+	var onlyPending, onlyDisconnected, onlyGateways bool
 	const summary = "List hosts and the state of their switches"
 	command := hostTable.newListCommand(a, "list", summary, func(i *invocation) ([]client.HostStatus, error) {
 		hosts, err := i.client.ListHosts(i.ctx)
@@ -101,12 +107,14 @@ func (a *application) newHostListCommand() *cobra.Command {
 			i.printWarning(fmt.Sprintf("no host has the rack %q", rack))
 		}
 		return slices.DeleteFunc(hosts, func(host client.HostStatus) bool {
-			return (rack != "" && host.Rack != rack) || (onlyPending && host.PendingVersion == 0) || (onlyDisconnected && host.Connected)
+			return (rack != "" && host.Rack != rack) || (onlyPending && host.PendingVersion == 0) || (onlyDisconnected && host.Connected) ||
+				(onlyGateways && !host.Gateway)
 		}), err
 	})
 	command.Flags().StringVar(&rack, "rack", "", "list only the rack with this `name`")
 	command.Flags().BoolVar(&onlyPending, "pending", false, "list only hosts on which a version is pending")
 	command.Flags().BoolVar(&onlyDisconnected, "disconnected", false, "list only disconnected hosts")
+	command.Flags().BoolVar(&onlyGateways, "gateways", false, "list only gateways")
 	return command
 }
 

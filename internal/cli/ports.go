@@ -25,6 +25,7 @@ var portTable = newTable([]column[client.Port]{
 	{"GROUPS", func(port client.Port) any { return port.Groups }},
 	{"STATE", formatPortState},
 	{"LIMITS", func(port client.Port) any { return formatPortLimits(port.Limits) }},
+	{"OUTSIDE", formatPortOutside},
 })
 
 func formatPortHosts(port client.Port) any {

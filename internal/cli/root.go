@@ -59,12 +59,12 @@ func NewCommand(defaults client.Config) *cobra.Command {
 		}
 	}
 	addGroup("Resources", a.newTenantCommand(), a.newNetworkCommand(), a.newPortCommand(), a.newMigrationCommand(),
-		groupKind.newCommand(a), ruleKind.newCommand(a, a.newRulePutCommand()), a.newPeeringCommand())
+		groupKind.newCommand(a), ruleKind.newCommand(a, a.newRulePutCommand()), a.newPeeringCommand(), a.newPublicIPCommand())
 	addGroup("Files", a.newApplyCommand(), a.newDiffCommand(), a.newExportCommand(), a.newTransactionCommand())
 	addGroup("Diagnosis", a.newStatusCommand(), a.newEnforcementCommand(), a.newPendingCommand(), a.newTraceCommand(),
 		a.newHistoryCommand(), a.newWatchCommand(), a.newTopCommand(), a.newIdentityCommand())
 	addGroup("Administration", a.newHostCommand(), a.newReplicaCommand(), a.newTokenCommand(), a.newSnapshotCommand(),
-		a.newFeatureLevelCommand())
+		a.newFeatureLevelCommand(), a.newAddressPoolCommand())
 	return root
 }
 

@@ -171,6 +171,7 @@ func printRestoreReport(i *invocation, report client.RestoreReport) {
 	if count := len(report.DisconnectedPorts); count > 0 && report.Held {
 		i.printLine("ports that would lose their network: %d; repeat their changes, or release with --disconnect-ports", count)
 	}
+	printRestoredAddresses(i, report)
 	for _, impact := range report.Hosts {
 		if impact.Unregistered {
 			i.printLine("! host %s is unregistered: every version is pending until it enrolls again or is decommissioned", impact.Host)

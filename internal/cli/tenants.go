@@ -18,6 +18,7 @@ var tenantTable = newTable([]column[client.Tenant]{
 	{"RULES", func(tenant client.Tenant) any { return formatUsage(tenant.RuleCount, tenant.Quota.MaxRules) }},
 	{"PEERINGS", func(tenant client.Tenant) any { return formatUsage(tenant.PeeringCount, tenant.Quota.MaxPeerings) }},
 	{"CHANGES_PER_SECOND", func(tenant client.Tenant) any { return omitZero(tenant.Quota.ChangesPerSecond) }},
+	{"PUBLIC_IPS", func(tenant client.Tenant) any { return formatUsage(tenant.PublicIPCount, tenant.Quota.MaxPublicIPs) }},
 })
 
 func formatUsage(count, limit int) string { return fmt.Sprintf("%d/%d", count, limit) }

@@ -66,7 +66,7 @@ func (a *application) newCommitCommand(
 	})
 	addCommitFlags(command, &options)
 	command.Flags().Uint64Var(&expectedID, "expected-id", 0,
-		"fail unless the resource has this `id` (for a new network, port or peering: the tenant)")
+		"fail unless the resource has this `id` (for a new network, port, public IP or peering: the tenant)")
 	command.Flags().Uint64Var(&expectedVersion, "expected-version", 0, "fail unless the same resource has this `version`")
 	return command
 }

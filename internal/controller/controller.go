@@ -24,6 +24,7 @@ import (
 	"norvale.example/fabric/internal/controller/console"
 	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/controller/replica/diagnostics"
+	"norvale.example/fabric/internal/controller/replica/quarantine"
 	"norvale.example/fabric/internal/controller/replica/restore"
 	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/platform/daemon"
@@ -62,6 +63,7 @@ type controller struct {
 
 	replica           *replica.Replica
 	restoreReporter   *restore.Reporter
+	quarantineMonitor *quarantine.Monitor
 	apiHandler        http.Handler
 	monitoringHandler http.Handler
 }
@@ -176,9 +178,12 @@ func (c *controller) openReplica() (err error) {
 	if c.settings.IsRelay { // It learns of the other relays' acknowledgments late, so only the voters export the metrics of hosts.
 		hostRegisterer, voterTransport = nil, c.newVoterTransport()
 	}
+	reader := status.NewReader(c.replica, hostRegisterer)
+	c.quarantineMonitor = quarantine.NewMonitor(c.replica, reader, hostRegisterer)
 	c.apiHandler = api.NewHandler(api.Config{
 		Replica:             c.replica,
-		Status:              status.NewReader(c.replica, hostRegisterer),
+		Status:              reader,
+		Quarantine:          c.quarantineMonitor,
 		Diagnostics:         switches,
 		Restore:             c.restoreReporter,
 		Authority:           c.authority,
@@ -206,6 +211,10 @@ func (c *controller) runServices(ctx context.Context) error {
 	services.Go(func() error { return c.replica.Run(replicaContext) })
 	services.Go(func() error {
 		c.restoreReporter.Run(replicaContext)
+		return nil
+	})
+	services.Go(func() error {
+		c.quarantineMonitor.Run(ctx)
 		return nil
 	})
 	services.Go(func() error {

@@ -9,7 +9,9 @@ type Document struct {
 	Ports    []client.Port    `json:"ports"`
 	Rules    []Rule           `json:"rules"`
 	Peerings []client.Peering `json:"peerings"`
+
+	PublicIPs []client.PublicIP `json:"public_ips"`
 }
 
 // kinds is in the order in which a transaction writes them: a resource follows those that it names.
-var kinds = []anyKind{networkKind, peeringKind, ruleKind, portKind}
+var kinds = []anyKind{networkKind, peeringKind, ruleKind, portKind, publicIPKind}

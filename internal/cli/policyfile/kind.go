@@ -59,7 +59,7 @@ func (c *change[Resource]) recordDifference(p *tenantPlanner) bool {
 // because an export always has them.
 func (s *section[Resource]) describesResources(resourcesByName map[string]*Resource) bool {
 	isDifferent := func(change FieldChange) bool {
-		return change.New != "" || change.Field != "mac" && change.Field != "ip"
+		return change.New != "" || !slices.Contains([]string{"mac", "ip", "address", "pool"}, change.Field)
 	}
 	for name, current := range resourcesByName {
 		listed := s.findItem(name)

@@ -31,7 +31,7 @@ var permittedRoutes = map[string][]string{
 	"art": {
 		"get_enforcement", "list_history", "watch_history", "get_identity", "trace_packet", "list_tenants", "get_tenant", "get_policy",
 		"list_networks", "get_network", "list_ports", "get_port", "list_rules", "get_rule", "list_groups", "list_peerings",
-		"get_tenant_enforcement", "stream_enforcement",
+		"get_tenant_enforcement", "stream_enforcement", "list_address_pools", "list_public_ips", "get_public_ip",
 	},
 }
 

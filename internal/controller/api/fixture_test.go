@@ -44,6 +44,7 @@ func newFixture(t testing.TB) *fixture {
 }
 
 func (f *fixture) createTenants() {
+	f.commit(client.Operation{Type: client.OperationAddressPoolCreate, Name: "public", CIDR: "203.0.113.0/24"})
 	for _, tenant := range []string{"acme", "globex"} {
 		f.versions[tenant] = f.commit(
 			client.Operation{Type: client.OperationTenantCreate, Tenant: tenant,
@@ -51,6 +52,7 @@ func (f *fixture) createTenants() {
 			client.Operation{Type: client.OperationPortCreate, Tenant: tenant, Port: &client.Port{
 				Name: tenant + "-port", Network: tenant + "-network", Host: hostName, Groups: []string{tenant + "-group"},
 			}},
+			client.Operation{Type: client.OperationPublicIPCreate, Tenant: tenant, PublicIP: &client.PublicIP{Name: tenant + "-public_ip"}},
 			newRulePut(tenant, tenant+"-rule", client.ActionAllow))
 	}
 	f.tokens = map[string]string{

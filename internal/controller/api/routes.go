@@ -172,6 +172,11 @@ func (s *server) listClusterRoutes() []route {
 		summary: "Get the replica's Prometheus metrics",
 		handler: newStreamHandler[string]("text/plain", s.serveMetrics), allowsSuperseded: true,
 	}, {
+		id: "list_address_pools", method: http.MethodGet, path: "/v1/address-pools", roles: readers,
+		summary:    "List the pools of public addresses",
+		parameters: pageParameters,
+		handler:    newListHandler(s, (*intent.State).ListAddressPools),
+	}, {
 		id: "list_tokens", method: http.MethodGet, path: "/v1/tokens", roles: administrators,
 		summary:    "List tokens, without their secrets",
 		parameters: pageParameters,

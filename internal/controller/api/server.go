@@ -26,6 +26,7 @@ import (
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/controller/replica/diagnostics"
+	"norvale.example/fabric/internal/controller/replica/quarantine"
 	"norvale.example/fabric/internal/controller/replica/restore"
 	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/wire/pki"
@@ -39,6 +40,7 @@ type Config struct {
 	Status      *status.Reader
 	Diagnostics *diagnostics.Client
 	Restore     *restore.Reporter
+	Quarantine  *quarantine.Monitor
 	// Authority signs the certificates of enrolling hosts.
 	Authority           *pki.Authority
 	CertificateLifetime time.Duration

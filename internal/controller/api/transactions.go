@@ -43,6 +43,7 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 		result.Replayed = err == nil
 		return result, err
 	}
+	s.Quarantine.PrepareTransaction(r.Context(), command.Operations)
 	if dryRun {
 		return s.dryRunCommand(r, command)
 	}
@@ -52,6 +53,9 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 		// The state stores the rejection with its key.
 		const rejectionBytesPerTransaction = 256
 		s.writeLimiter.Charge(r.actor.TenantID, r.transactionRateLimit, len(rejection.Message)/rejectionBytesPerTransaction)
+	}
+	if err == nil && command.Operations[0].Type == client.OperationFeatureLevelSet {
+		s.Quarantine.VerifyHosts(r.Context())
 	}
 	if err != nil || !r.query.Has(waitParameter.name) {
 		return result, err

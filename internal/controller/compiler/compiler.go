@@ -60,6 +60,9 @@ func New(state *intent.State) *Compiler {
 	for index, network := range networks {
 		c.segments[network.ID] = segment{network.TenantID, sets[index]}
 	}
+	for _, set := range buildProviderSegments(state) {
+		c.segments[set.NetworkID()] = segment{entries: set}
+	}
 	return c
 }
 
@@ -98,6 +101,9 @@ func (c *Compiler) readNetworkChange(result *SegmentChange, whole *intent.Change
 		return
 	}
 	network := c.state.GetNetworkByID(change.NetworkID)
+	if flowtable.IsProviderSegment(change.NetworkID) {
+		network = &intent.Network{ID: change.NetworkID}
+	}
 	if network == nil {
 		result.isDeleted = true
 	} else {

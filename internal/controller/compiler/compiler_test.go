@@ -18,8 +18,16 @@ import (
 // listExpectedEntries builds a host's table from the definition of a span and a compilation from scratch.
 func listExpectedEntries(state *intent.State, fromScratch *Compiler, hostID uint64) map[uint64][]flowtable.Entry {
 	entries := map[uint64][]flowtable.Entry{}
+	if host := state.GetHostByID(hostID); host != nil && host.IsGateway {
+		for _, segmentID := range intent.ProviderSegmentIDs {
+			entries[segmentID] = slices.Collect(fromScratch.GetSegment(segmentID).All())
+		}
+	}
 	for port := range state.Ports() {
 		if port.HostID == hostID || port.MigrationHostID == hostID {
+			if port.NeedsGateways() {
+				entries[flowtable.GatewayListID] = slices.Collect(fromScratch.GetSegment(flowtable.GatewayListID).All())
+			}
 			for _, networkID := range append(slices.Collect(state.PeerIDs(port.NetworkID)), port.NetworkID) {
 				entries[networkID] = slices.Collect(fromScratch.GetSegment(networkID).All())
 			}

@@ -7,7 +7,7 @@ import (
 
 // An entryEncoder compiles the entries of one kind.
 type entryEncoder struct {
-	// appendAll appends those of a network that exists.
+	// appendAll appends those of a network that exists. It is nil for the kinds that no network has.
 	appendAll func(entries []flowtable.Entry, state *intent.State, networkID uint64) []flowtable.Entry
 	// encode returns "" if the network has no such entry after change.
 	encode func(state *intent.State, change *intent.Change, networkID, id uint64) flowtable.Entry
@@ -19,9 +19,9 @@ var entryEncoders = [...]entryEncoder{
 	flowtable.KindPeer: {appendPeers, encodeChangedPeer},
 	flowtable.KindRule: {appendRules, encodeChangedRule},
 	// Only the provider's segments have these.
-	flowtable.KindGateway: {},
-	flowtable.KindPool:    {},
-	flowtable.KindMapping: {},
+	flowtable.KindGateway: {encode: encodeChangedGateway},
+	flowtable.KindPool:    {encode: encodeChangedPool},
+	flowtable.KindMapping: {encode: encodeChangedMapping},
 }
 
 // newRecordEncoder returns the encoder of a kind that has a table in each network. encode returns "" for a record without an entry.
@@ -90,28 +90,20 @@ func encodePort(state *intent.State, port *intent.Port) flowtable.Entry {
 	entry := flowtable.Port{
 		ID: port.ID, MAC: port.MAC, Disabled: port.Disabled, Addresses: port.Addresses, Groups: port.Groups,
 		Limits: flowtable.PortLimits(port.Limits), Bindings: make([]flowtable.Binding, 0, 2), MoveCount: port.MoveCount,
+		Outside: port.Outside,
 	}
 	for _, hostID := range port.ListHostIDs() {
-		host := state.GetHostByID(hostID)
-		binding := newBinding(host)
-		binding.TunnelMTU = host.TunnelMTU
-		entry.Bindings = append(entry.Bindings, binding)
+		entry.Bindings = append(entry.Bindings, state.GetHostByID(hostID).GetBinding())
 	}
 	for _, hostID := range port.EarlierHostIDs {
 		if earlier := state.GetHostByID(hostID); earlier != nil {
-			entry.EarlierBindings = append(entry.EarlierBindings, newBinding(earlier))
+			entry.EarlierBindings = append(entry.EarlierBindings, earlier.GetBinding())
 		}
 	}
 	if previous := state.GetHostByID(port.PreviousHostID); previous != nil {
-		entry.PreviousBinding = newBinding(previous)
+		entry.PreviousBinding = previous.GetBinding()
 	}
 	return entry.Encode()
-}
-
-func newBinding(host *intent.Host) flowtable.Binding {
-	return flowtable.Binding{
-		HostID: host.ID, TunnelAddress: host.TunnelAddress, Fenced: host.Fenced, HasPrivilegedTunnelPort: host.HasPrivilegedTunnelPort,
-	}
 }
 
 func encodeRule(rule *intent.Rule) flowtable.Entry { return rule.ToEntry().Encode() }

@@ -11,8 +11,6 @@ import (
 func TestEveryKindOfEntryHasAnEncoder(t *testing.T) {
 	require.Len(t, entryEncoders, flowtable.KindCount)
 	for kind := flowtable.KindNetwork + 1; int(kind) < flowtable.KindCount; kind++ {
-		if kind < flowtable.KindGateway || kind > flowtable.KindMapping {
-			require.NotNil(t, entryEncoders[kind].encode, kind)
-		}
+		require.NotNil(t, entryEncoders[kind].encode, kind)
 	}
 }

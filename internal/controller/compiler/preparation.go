@@ -1,6 +1,8 @@
 package compiler
 
 import (
+	"slices"
+
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -31,7 +33,10 @@ func (c *Compiler) Fork(command *intent.Command) *Compiler {
 func (c *Compiler) Prepare(command *intent.Command) intent.Work {
 	if change := c.state.Prepare(command); change != nil {
 		prepared := preparedSegments{}
-		for _, segment := range c.Compile(change) {
+		// A fork lacks the provider's segments, so the applier compiles those.
+		own := *change
+		own.Networks = slices.DeleteFunc(slices.Clone(change.Networks), func(n intent.NetworkChange) bool { return flowtable.IsProviderSegment(n.NetworkID) })
+		for _, segment := range c.Compile(&own) {
 			prepared[segment.NetworkID] = &segment
 		}
 		change.Compiled = prepared

@@ -20,6 +20,10 @@ type (
 	Peering = record.Peering
 	Token   = record.Token
 
+	AddressPool     = record.AddressPool
+	PublicIP        = record.PublicIP
+	ReleasedAddress = record.ReleasedAddress
+
 	Error       = syntax.Error
 	ErrorCode   = syntax.ErrorCode
 	ClockSteps  = idempotency.ClockSteps

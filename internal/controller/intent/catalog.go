@@ -7,7 +7,9 @@ import (
 )
 
 // recordKinds lists each kind after the kinds that its records refer to.
-var recordKinds = []kindDescriptor{hostKind, tenantKind, networkKind, portKind, ruleKind, peeringKind, tokenKind}
+var recordKinds = []kindDescriptor{
+	hostKind, addressPoolKind, releasedAddressKind, tenantKind, networkKind, publicIPKind, portKind, ruleKind, peeringKind, tokenKind,
+}
 
 // Each of the following tables belongs to one kind, whose descriptor returns it. The kind's writes then maintain it, and
 // forks copy it. A further index of a kind goes here too, and needs the descriptor's hooks for indexes.
@@ -21,6 +23,10 @@ type sharedTables struct {
 
 	hostsByName  btree.Map[string, *Host]
 	tokensByName btree.Map[string, *Token]
+
+	addressPools       btree.Map[uint64, *AddressPool]
+	addressPoolsByName btree.Map[string, *AddressPool]
+	releasedAddresses  btree.Map[uint64, *ReleasedAddress]
 }
 
 // tenantTables holds the records of one tenant, by name.
@@ -28,9 +34,14 @@ type tenantTables struct {
 	ports  record.Table[Port]
 	rules  record.Table[Rule]
 	tokens record.Table[Token]
+
+	publicIPs record.Table[PublicIP]
 }
 
 // networkTables selects the records of one network from the tables of its tenant, by id.
 type networkTables struct {
 	ports record.NameIndex[Port]
+
+	publicIPs record.NameIndex[PublicIP]
+	blocks    *blockIndex // Nil unless the network shares an address.
 }

@@ -7,6 +7,7 @@ import (
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/syntax"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func (t *transaction) writeHost(previous, next *Host) {
@@ -21,6 +22,11 @@ func (t *transaction) markHostPortsChanged(host *hostIndex) {
 		t.addWork(workPerStep, ports.Len())
 		for portID, networkID := range ports.Scan {
 			t.markPortChanged(networkID, portID)
+		}
+	}
+	if t.public.allocations.Len() > 0 {
+		for portID, networkID := range host.ports.Scan {
+			t.markPortMappingsChanged(t.FindPort(networkID, portID))
 		}
 	}
 }
@@ -97,6 +103,9 @@ func (t *transaction) assignTunnelAddress(host *Host, text string) (err *Error) 
 	if owner := t.hostsByAddress[host.TunnelAddress]; owner != nil && owner.ID != host.ID {
 		return syntax.NewError(CodeStateConflict, "tunnel_address", "tunnel_address %s is in use by host %q", host.TunnelAddress, owner.Name)
 	}
+	if pool := t.public.findPool(host.TunnelAddress.Addr()); pool != nil {
+		return syntax.NewError(CodeStateConflict, "tunnel_address", "tunnel_address %s is in address pool %q", host.TunnelAddress, pool.Name)
+	}
 	return nil
 }
 
@@ -115,6 +124,15 @@ func (t *transaction) updateHost(operation *apitypes.Operation) *Error {
 	}
 	if t.HasLevel(Level2) {
 		if err := t.updateMachine(host, &next, operation); err != nil {
+			return err
+		}
+	}
+	if operation.Gateway != nil && t.HasLevel(Level4) {
+		next.IsGateway = *operation.Gateway
+		t.markNetworkAffected(flowtable.GatewayListID) // A repetition is enforced when the first is.
+	}
+	if next.IsGateway && !host.IsGateway {
+		if err := t.checkSwitchesUpgraded("gateway", "a gateway", slices.Values([]uint64{host.ID})); err != nil {
 			return err
 		}
 	}

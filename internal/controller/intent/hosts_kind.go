@@ -16,6 +16,7 @@ var hostKind = &recordKind[Host]{
 	getSharedTable:      func(shared *sharedTables) *btree.Map[uint64, *Host] { return &shared.hosts },
 	getSharedNameTable:  func(shared *sharedTables) *btree.Map[string, *Host] { return &shared.hostsByName },
 	updateSharedIndexes: (*State).replaceHost,
+	markChanged:         (*transaction).markGatewayChanged,
 }
 
 func init() {
@@ -31,7 +32,7 @@ func init() {
 		},
 		apitypes.OperationHostUpdate: {
 			level: Level1, effect: effectUpdate, execute: t.updateHost, validate: validateTunnel, estimateCost: countOwnItems,
-			required: fieldName, optional: fieldRack | fieldTunnelAddress | fieldFormerMachineStopped | fieldPrivilegedTunnelPort | fieldTunnelMTU,
+			required: fieldName, optional: fieldRack | fieldTunnelAddress | fieldFormerMachineStopped | fieldPrivilegedTunnelPort | fieldTunnelMTU | fieldGateway,
 		},
 		apitypes.OperationHostFence: {
 			level: Level1, effect: effectUpdate, execute: t.setHostFence, estimateCost: countOwnItems, required: fieldName,

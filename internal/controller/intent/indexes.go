@@ -9,6 +9,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/span"
+	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/packed"
 )
 
@@ -66,6 +67,8 @@ func (n *networkIndex) getTenantID() uint64 {
 func getBaseAddress(n *Network) uint64 { return convertToNumber(n.CIDRs[0].Addr()) }
 
 func (s *State) replaceHost(previous, next *Host) {
+	s.logGatewayBindings(previous, -1)
+	s.logGatewayBindings(next, +1)
 	if previous == nil {
 		s.hostsByID[next.ID] = &hostIndex{}
 	} else {
@@ -129,7 +132,8 @@ func (s *State) replacePort(previous, next *Port) {
 			s.indexAddresses(network, next, (*addressSet).add, next.ID)
 		}
 	}
-	if previous.ListLocations() != next.ListLocations() {
+	s.networksByID[cmp.Or(previous, next).NetworkID].blocks.replacePort(previous, next)
+	if previous.ListLocations() != next.ListLocations() || previous.NeedsGateways() != next.NeedsGateways() {
 		s.logBindings(previous, -1)
 		s.logBindings(next, +1)
 	}
@@ -210,6 +214,9 @@ func (s *State) logBindings(port *Port, increment int32) {
 	if port != nil {
 		for _, hostID := range port.ListHostIDs() {
 			s.spanLog.bindings = append(s.spanLog.bindings, span.CountChange{NetworkID: port.NetworkID, TargetID: hostID, Increment: increment})
+			if port.NeedsGateways() {
+				s.spanLog.bindings = append(s.spanLog.bindings, span.CountChange{NetworkID: flowtable.GatewayListID, TargetID: hostID, Increment: increment})
+			}
 		}
 	}
 }

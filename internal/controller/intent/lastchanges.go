@@ -11,6 +11,7 @@ import (
 	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // A networkVersion is the last version in which a network's tenant changed it.
@@ -48,7 +49,7 @@ func (s *State) setNetworkVersion(last networkVersion) {
 		s.changes.networkVersions.RecordRemoval(previous)
 	}
 	s.changes.networkVersions.RecordAddition(last)
-	if s.networksByID[last.networkID] == nil {
+	if s.networksByID[last.networkID] == nil && last.networkID != flowtable.GatewayTableID {
 		if _, isCounted := s.lastChanges.deletedNetworks[last.networkID]; !isCounted {
 			s.lastChanges.deletedCounts[last.tenantID]++
 		}
@@ -114,15 +115,22 @@ func (t *transaction) awaitTenantVersions(earlierVersion uint64) {
 // awaitHostIsolation makes a fence or a decommissioning await every switch that may accept the host's packets. A
 // cut-off host still sends from ports that have moved away, and a switch that lacks that move accepts them.
 func (t *transaction) awaitHostIsolation(host *Host) {
+	awaitSpan := func(networkID uint64) {
+		if flowtable.IsProviderSegment(networkID) {
+			t.awaitGatewayIsolation(networkID)
+		} else {
+			t.markNetworkAffected(networkID)
+		}
+	}
 	// This combines committed bindings with current peerings, but both sides of a changed peering are affected anyway.
 	for networkID := range t.HostNetworks(host.ID) {
 		t.addWork(workPerStep, 1)
-		t.markNetworkAffected(networkID)
+		awaitSpan(networkID)
 	}
 	for intervals := range t.spans.IterateSpansWithClosedIntervals() {
 		t.addWork(workPerStep, 1)
 		if intervals.NetworkID != span.UnknownTableNetworkID && intervals.HasClosedInterval(host.ID) {
-			t.markNetworkAffected(intervals.NetworkID)
+			awaitSpan(intervals.NetworkID)
 		}
 	}
 	t.departureVersion = max(t.departureVersion, t.zeroAtLevel1(t.getDepartureVersionBound(host)))
@@ -159,8 +167,11 @@ func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) 
 	for _, networkID := range affectedNetworkIDs {
 		tenantID := cmp.Or(t.networksByID[networkID], t.deletedNetworks[networkID]).getTenantID()
 		if index, isWritten := slices.BinarySearch(tenantIDs, tenantID); isWritten {
-			scopes[index].Scope.NetworkIds = append(scopes[index].Scope.NetworkIds, networkID)
-			t.setNetworkVersion(networkVersion{tenantID, networkID, t.version})
+			t.addToScope(scopes[index], networkID)
+		} else if networkID == flowtable.GatewayTableID && len(scopes) > 0 { // It holds the addresses of every tenant.
+			for _, scope := range scopes {
+				t.addToScope(scope, networkID)
+			}
 		} else {
 			otherNetworkIDs = append(otherNetworkIDs, networkID)
 		}
@@ -170,9 +181,19 @@ func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) 
 			t.addEarlierVersions(scope.Scope, scope.TenantID, version)
 			t.addWork(workPerSortedItem, len(scope.Scope.EarlierVersions))
 		}
+		if t.tenantsByID[scope.TenantID] == nil {
+			if last, existed := t.lastChanges.networks.Delete(networkVersion{tenantID: scope.TenantID, networkID: flowtable.GatewayTableID}); existed {
+				t.changes.networkVersions.RecordRemoval(last)
+			}
+		}
 	}
 	if len(otherNetworkIDs) > 0 {
 		scopes = append(scopes, history.TenantScope{Scope: &storedpb.Scope{NetworkIds: otherNetworkIDs}})
 	}
 	return scopes
+}
+
+func (t *transaction) addToScope(scope history.TenantScope, networkID uint64) {
+	scope.Scope.NetworkIds = append(scope.Scope.NetworkIds, networkID)
+	t.setNetworkVersion(networkVersion{scope.TenantID, networkID, t.version})
 }

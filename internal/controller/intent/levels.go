@@ -71,6 +71,9 @@ func (t *transaction) setFeatureLevel(operation *apitypes.Operation) *Error {
 		t.metadata.Level1Tokens = t.listLevel1Tokens()
 		t.markPortsWithTunnelMTUChanged()
 	}
+	if !t.HasLevel(Level4) && operation.FeatureLevel >= Level4 {
+		t.listUnverifiedHosts()
+	}
 	t.metadata.FeatureLevel = operation.FeatureLevel
 	if wasLevel1 {
 		t.markPortsWithoutEntryChanged()

@@ -55,6 +55,15 @@ type Observation struct {
 	AffectedHostIDs []uint64 `json:"affected_host_ids,omitempty"`
 	// Installations maps a host id to the installation that acknowledges for it. It needs Level3.
 	Installations map[uint64]Installation `json:"installations,omitempty"`
+
+	// The remaining fields need Level4.
+
+	// GatewayVersion is enforced within the scope of State.GetQuarantineScope.
+	GatewayVersion uint64 `json:"gateway_version,omitzero"`
+	// ConfirmedAddresses have, in the table of a gateway, the allocation that the held restore has. Unless nil, they replace the earlier ones.
+	ConfirmedAddresses []AddressRange `json:"confirmed_addresses,omitzero"`
+	// UpgradedHostIDs lists hosts that were seen with a switch of Level4, or are decommissioned.
+	UpgradedHostIDs []uint64 `json:"upgraded_host_ids,omitempty"`
 }
 
 // machineState is the replicated state about machines. A copy is unaffected by later writes to the original.
@@ -131,6 +140,11 @@ func (m *machineState) applyObservation(s *State, observation *Observation) {
 	}
 	if len(observation.Installations) > 0 && s.HasLevel(Level3) {
 		m.recordInstallations(s, observation.Installations)
+	}
+	s.advanceGatewayVersion(observation.GatewayVersion)
+	s.confirmAddresses(observation.ConfirmedAddresses)
+	if len(observation.UpgradedHostIDs) > 0 {
+		s.verifyHosts(observation.UpgradedHostIDs)
 	}
 	if len(observation.Takeovers) > 0 {
 		m.takeovers.setValues(s, observation.Takeovers)

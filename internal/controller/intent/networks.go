@@ -128,6 +128,9 @@ func (t *transaction) updateNetwork(operation *apitypes.Operation) *Error {
 	if cidr := network.CIDRs[0].String(); input.CIDR != "" && input.CIDR != cidr {
 		return syntax.NewInvalidError("network.cidr", input.CIDR, cidr+", because the CIDR of a network is immutable")
 	}
+	if next.MTU != network.MTU {
+		t.markNetworkMappingsChanged(network)
+	}
 	networkKind.write(t, network.Network, &next)
 	return nil
 }

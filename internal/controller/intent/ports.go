@@ -28,13 +28,17 @@ var portKind = &recordKind[Port]{
 	isConsistent: func(s *State, port *Port) bool {
 		network := s.networksByID[port.NetworkID]
 		return network != nil && len(port.Addresses) > 0 && (port.HostID != 0 || port.MigrationHostID == 0) &&
+			hasConsistentOutsideAccess(network, port) &&
 			!slices.ContainsFunc(port.Addresses, func(address netip.Addr) bool { return !network.isPortAddress(address) }) &&
 			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return !s.hasHost(id) })
 	},
 	updateIndexes:       (*State).replacePort,
 	copyIndexes:         indexCopier{copyNetwork: copyAddressIndexes},
 	updateSharedIndexes: (*State).indexLocations,
-	markChanged:         (*transaction).markDepartures,
+	markChanged: func(t *transaction, previous, next *Port) {
+		t.markDepartures(previous, next)
+		t.markTargetChanged(previous, next)
+	},
 }
 
 func init() {
@@ -49,7 +53,7 @@ func init() {
 			role: tenant, required: fieldTenant | fieldPort,
 		},
 		apitypes.OperationPortDelete: {
-			level: Level1, effect: effectRevoke, execute: portKind.deleteTarget, estimateCost: countOwnItems, role: tenant, required: resourceFields,
+			level: Level1, effect: effectRevoke, execute: t.deletePort, estimateCost: countOwnItems, role: tenant, required: resourceFields,
 		},
 		apitypes.OperationPortRegroup: {
 			level: Level1, effect: effectUpdate, execute: editPort(t.regroupPort), validate: validateGroupsPresent, estimateCost: countOwnItems,
@@ -137,8 +141,17 @@ func (t *transaction) createPort(operation *apitypes.Operation) *Error {
 	if err := t.assignAddresses(port, "port.ip", input.IP, "port.additional_ips", input.AdditionalIPs); err != nil {
 		return err
 	}
+	port.Outside.Shared = network.blocks.findFreeBlock()
 	portKind.write(t, nil, port)
 	return t.checkBinding("port.host", port, 0, hostID)
+}
+
+func (t *transaction) deletePort(operation *apitypes.Operation) *Error {
+	port, err := portKind.resolveTarget(t, operation)
+	if err == nil {
+		t.removePort(port)
+	}
+	return err
 }
 
 // editPort returns an operation that lets edit modify a shallow copy of the named port, and stores the copy.

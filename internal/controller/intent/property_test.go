@@ -29,6 +29,13 @@ func dumpState(s *State) []any {
 	for _, kind := range recordKinds {
 		dump = append(dump, kind.(testedKind).dumpTables(s))
 	}
+	dump = append(dump, s.public.allocations.Keys(), s.public.allocations.Values(), s.public.releasedIDs.Values(), fmt.Sprint(s.public.quarantinedCounts))
+	for _, pool := range s.public.pools.Values() {
+		dump = append(dump, pool.AddressPool, maps.Collect(pool.used.ranges.Scan), pool.allocatedCount, pool.released.Values(), pool.quarantinedCount)
+	}
+	for _, segmentID := range ProviderSegmentIDs {
+		dump = append(dump, slices.Concat(s.spans.Get(segmentID).Members))
+	}
 	for host := range s.Hosts() {
 		index := s.hostsByID[host.ID]
 		dump = append(dump, index.Host, maps.Collect(index.ports.Scan), s.spans.GetBoundNetworkIDs(host.ID))
@@ -45,6 +52,9 @@ func dumpState(s *State) []any {
 				network.macs.duplicateCounts, maps.Collect(network.macs.ranges.Scan), maps.Collect(network.macOwnerSums.Scan),
 				slices.Collect(network.iterateRules), network.peerings.Values(),
 				slices.Collect(s.PeerIDs(network.ID)), slices.Concat(s.spans.Get(network.ID).Members))
+			if b := network.blocks; b != nil {
+				dump = append(dump, b.allocationIDs.Values(), maps.Collect(b.ownerIDs.Scan), maps.Collect(b.used.ranges.Scan), b.waitingIDs.Keys())
+			}
 		}
 	}
 	return dump

@@ -12,6 +12,7 @@ import (
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func (f *fixture) readTenantRequirements(tenant string) []Requirement {
@@ -102,8 +103,44 @@ func describeSegment(s *State, networkID uint64) string {
 	return description
 }
 
+// describeMappings omits the attributes of hosts, whose changes are the provider's.
+func describeMappings(s *State, tenantID uint64) (description string) {
+	for _, mapping := range listMappings(s) {
+		if mapping.TenantID == tenantID {
+			description += fmt.Sprintln(mapping.PortBlock, mapping.MTU)
+			for _, target := range mapping.Targets {
+				description += fmt.Sprintln(target.PortID, target.Bindings[0].HostID, target.Bindings[1].HostID)
+			}
+		}
+	}
+	return description
+}
+
+func listMappings(s *State) (mappings []flowtable.Mapping) {
+	for address, allocation := range s.Allocations {
+		for _, firstPort := range s.ListMappedPorts(address, allocation) {
+			if mapping, exists := s.BuildMapping(address, firstPort); exists {
+				mappings = append(mappings, mapping)
+			}
+		}
+	}
+	return mappings
+}
+
+// acceptsOutsidePackets reports whether the table lists sender as a gateway, or maps an address to it.
+func (m modelTable) acceptsOutsidePackets(sender *Host) bool {
+	isOnSender := func(target flowtable.Target) bool {
+		return target.Bindings[0].HostID == sender.ID || target.Bindings[1].HostID == sender.ID
+	}
+	return sender.IsGateway && m.holdsNetwork(flowtable.GatewayListID) || m.holdsNetwork(flowtable.GatewayTableID) &&
+		slices.ContainsFunc(listMappings(m.State), func(mapping flowtable.Mapping) bool { return slices.ContainsFunc(mapping.Targets, isOnSender) })
+}
+
 func (m modelTable) hasOutdatedSegment(current *State, tenantID uint64) bool {
 	return slices.ContainsFunc(slices.Collect(m.HostNetworks(m.hostID)), func(id uint64) bool {
+		if flowtable.IsProviderSegment(id) {
+			return id == flowtable.GatewayTableID && describeMappings(m.State, tenantID) != describeMappings(current, tenantID)
+		}
 		return m.GetNetworkByID(id).TenantID == tenantID && describeSegment(m.State, id) != describeSegment(current, id)
 	})
 }
@@ -121,9 +158,9 @@ func (m modelTable) contradicts(operation apitypes.Operation, previous, current 
 		})
 	case apitypes.OperationHostFence, apitypes.OperationHostDecommission:
 		host := m.GetHostByID(previous.FindHost(operation.Name).ID)
-		return host != nil && !host.Fenced && slices.ContainsFunc(slices.Collect(m.Ports()), func(port *Port) bool {
+		return host != nil && !host.Fenced && (m.acceptsOutsidePackets(host) || slices.ContainsFunc(slices.Collect(m.Ports()), func(port *Port) bool {
 			return m.holdsNetwork(port.NetworkID) && (slices.Contains(port.ListHostIDs(), host.ID) || port.PreviousHostID == host.ID)
-		})
+		}))
 	default:
 		return false
 	}
@@ -141,6 +178,10 @@ func TestHostWithRevokedStateIsPending(t *testing.T) {
 			command := generateCommand(generator)
 			if index == int(seed%25*16) {
 				command.Operations = raiseOperations
+			} else if index == int(seed%25*16)+100 && seed%2 == 0 {
+				command.Operations = []apitypes.Operation{{Type: apitypes.OperationFeatureLevelSet, FeatureLevel: Level4}}
+			} else if index%8 == 0 {
+				state.verifyHosts(state.ListUnverifiedHostIDs())
 			}
 			if _, err := state.Apply(command); err != nil {
 				continue

@@ -47,7 +47,7 @@ func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration, h
 	s.reservedIDs.Clear() // The lost cluster may have used them.
 	s.metadata.LastID = max(floor, s.metadata.LastID+minIncrease)
 	s.metadata.Restores = append(slices.Clone(s.metadata.Restores), restore)
-	s.metadata.Machines.affectedHostIDs = nil
+	s.metadata.Machines.affectedHostIDs, s.metadata.ConfirmedAddresses = nil, nil
 	// Every host must acknowledge the restore, which replaces a diverged table.
 	s.metadata.Machines.deleteMachineFaults(func(v MachineFault) bool { return v.Reason == ReasonDiverged })
 	for host := range s.Hosts() {
@@ -128,6 +128,7 @@ func (t *transaction) releaseRestore(*apitypes.Operation) *Error {
 	t.metadata.Restores = slices.Clone(t.metadata.Restores)
 	t.metadata.Restores[len(t.metadata.Restores)-1].Released = true
 	t.metadata.Machines.backupChains, t.metadata.Machines.divergedCommitProofChecksums = nil, nil
+	t.disableUnconfirmedAddresses()
 	return nil
 }
 

@@ -105,7 +105,9 @@ func captureMetadata(s *State) iter.Seq[*storedpb.Metadata] {
 	return slices.Values([]*storedpb.Metadata{{
 		Version: s.metadata.Version, LastId: s.metadata.LastID, FeatureLevel: uint32(s.metadata.FeatureLevel),
 		LastLevel1Version: s.metadata.LastLevel1Version, LastLevel1Id: s.metadata.LastLevel1ID,
-		NextSweptKeyOwner: s.keyedResults.NextSweptOwner,
+		GatewayVersion: s.metadata.GatewayVersion, UnverifiedHostIds: s.metadata.UnverifiedHostIDs,
+		ConfirmedAddresses: collection.MapSlice(s.metadata.ConfirmedAddresses, AddressRange.pack),
+		NextSweptKeyOwner:  s.keyedResults.NextSweptOwner,
 		Level1Tokens: collection.MapSlice(s.metadata.Level1Tokens, func(token level1Token) *storedpb.Level1Token {
 			return &storedpb.Level1Token{KeyNamespace: token.keyNamespace, TokenId: token.tokenID}
 		}),
@@ -125,6 +127,8 @@ func loadMetadata(s *State, m *storedpb.Metadata) error {
 	s.metadata = metadata{
 		Version: m.Version, LastID: m.LastId, FeatureLevel: int(m.FeatureLevel),
 		LastLevel1Version: m.LastLevel1Version, LastLevel1ID: m.LastLevel1Id,
+		GatewayVersion: m.GatewayVersion, UnverifiedHostIDs: slices.Clone(m.UnverifiedHostIds),
+		ConfirmedAddresses: collection.MapSlice(m.ConfirmedAddresses, unpackAddressRange),
 		Level1Tokens: collection.MapSlice(m.Level1Tokens, func(token *storedpb.Level1Token) level1Token {
 			return level1Token{keyNamespace: token.KeyNamespace, tokenID: token.TokenId}
 		}),

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"norvale.example/fabric/internal/controller/intent/span"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // Writes only log their effect on spans, and commit applies the net effect. So operations that cancel each other,
@@ -66,7 +67,11 @@ func (t *transaction) updateSpans() {
 		t.updateReferences(&t.spans, log, t.recordSpanChange)
 	}
 	for _, change := range log.bindings {
-		t.spans.AddPorts(change)
+		if flowtable.IsProviderSegment(change.NetworkID) {
+			t.spans.AddPortCount(change)
+		} else {
+			t.spans.AddPorts(change)
+		}
 	}
 }
 

@@ -25,13 +25,13 @@ func (s *State) SpanHosts(networkID uint64) iter.Seq[uint64] {
 // GetSpanSize returns the number of hosts that SpanHosts yields.
 func (s *State) GetSpanSize(networkID uint64) int { return len(s.GetSpan(networkID).Members) }
 
-// HostNetworks iterates, in id order, over the networks whose span contains the host.
+// HostNetworks iterates, in id order, over the networks and the provider's segments whose span contains the host.
 func (s *State) HostNetworks(hostID uint64) iter.Seq[uint64] {
 	networkIDs := slices.Clone(s.spans.GetBoundNetworkIDs(hostID))
 	for _, networkID := range networkIDs {
 		networkIDs = slices.AppendSeq(networkIDs, s.PeerIDs(networkID))
 	}
-	return slices.Values(collection.SortUnique(networkIDs))
+	return slices.Values(s.appendProviderSegments(collection.SortUnique(networkIDs), hostID))
 }
 
 func (s *State) hasHost(hostID uint64) bool { return s.hostsByID[hostID] != nil }

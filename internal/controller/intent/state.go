@@ -53,6 +53,12 @@ type metadata struct {
 
 	Restores []Restore    // Copied on write.
 	Machines machineState // Copied on write.
+
+	// GatewayVersion is applied by every present or former gateway, and by every host if it is a restore or follows one.
+	GatewayVersion uint64
+	// ConfirmedAddresses is sorted, and empty unless a restore is held. It is copied on write.
+	ConfirmedAddresses []AddressRange
+	UnverifiedHostIDs  []uint64 // Sorted, and copied on write.
 }
 
 // A State is the desired state at one version.
@@ -84,6 +90,7 @@ type State struct {
 	networksByID      map[uint64]*networkIndex
 	formerPorts       map[uint64]*portSet // By Port.ListFormerHostIDs.
 	tokensByHash      map[string]*Token
+	public            publicIndexes
 	tableSize         int // Of all records.
 	recordCounts      recordCounts
 	messageBuffers    *record.MessageBuffers

@@ -95,6 +95,7 @@ func (t *transaction) deleteTenant(operation *apitypes.Operation) *Error {
 		return err
 	}
 	t.deleteOrphanedRules()
+	t.releaseOwnedPublicIPs()
 	for _, kind := range slices.Backward(recordKinds) {
 		kind.deleteOwned(t)
 	}

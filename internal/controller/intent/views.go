@@ -15,7 +15,7 @@ func formatHost(host *Host) apitypes.Host {
 	return apitypes.Host{
 		ID: host.ID, Version: host.Version, Name: host.Name, Rack: host.Rack,
 		TunnelAddress: host.TunnelAddress.String(), Fenced: host.Fenced,
-		PrivilegedTunnelPort: host.HasPrivilegedTunnelPort, TunnelMTU: int(host.TunnelMTU),
+		PrivilegedTunnelPort: host.HasPrivilegedTunnelPort, TunnelMTU: int(host.TunnelMTU), Gateway: host.IsGateway,
 	}
 }
 
@@ -24,7 +24,7 @@ func (s *State) formatTenant(tenant *tenantIndex) apitypes.Tenant {
 		ID: tenant.ID, Version: tenant.Version, Name: tenant.Name, Quota: s.getEffectiveQuota(tenant.Tenant),
 		NetworkCount: tenant.networks.Len(), PortCount: tenant.ports.Len(), RuleCount: tenant.rules.Len(),
 		TableBytes:   tenant.tableSize,
-		PeeringCount: tenant.initiatedPeeringCount,
+		PeeringCount: tenant.initiatedPeeringCount, PublicIPCount: tenant.publicIPs.Len(),
 	}
 }
 
@@ -48,6 +48,7 @@ func (s *State) formatPort(viewer Actor, port *Port) apitypes.Port {
 		ID: port.ID, Version: port.Version, Name: port.Name, Network: s.networksByID[port.NetworkID].Name,
 		MAC: net.HardwareAddr(port.MAC[:]).String(), IP: port.Addresses[0].String(),
 		AdditionalIPs: formatAddresses(port.Addresses[1:]), Groups: append([]string{}, port.Groups...), Disabled: port.Disabled,
+		Outside: s.formatPortOutside(port),
 	}
 	if port.Limits != (apitypes.PortLimits{}) {
 		result.Limits = new(port.Limits)

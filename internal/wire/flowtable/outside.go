@@ -94,22 +94,6 @@ func (e *Endpoint) GetOutsideAccess() OutsideAccess {
 	return fields.readOutsideAccess()
 }
 
-// getBlockKey returns a key of segment.endpointsByAddress, which is above those of private addresses.
-func getBlockKey(address netip.Addr, port uint16) uint64 { return 1<<48 | GetMappingID(address, port) }
-
-// FindBlockOwner returns the port of a network whose block of a shared address contains port. It does not allocate.
-func (t *Table) FindBlockOwner(networkID uint64, address netip.Addr, port uint16) (Endpoint, bool) {
-	if installed, found := t.segments.Get(networkID); found {
-		if entry, found := installed.endpointsByAddress.GetFloor(getBlockKey(address, port)); found {
-			owner := entry.decodeEndpoint(networkID)
-			if block := owner.GetOutsideAccess().Shared; block.Address == address && block.ContainsPort(port) {
-				return owner, true
-			}
-		}
-	}
-	return Endpoint{}, false
-}
-
 // A Gateway entry names a host that forwards between the tunnel and the outside. Its key is the id of the host.
 type Gateway struct{ Binding }
 

@@ -90,8 +90,4 @@ func TestHostFindsItsPublicAddressesAndTheGateways(t *testing.T) {
 	require.Equal(t, port.Outside, endpoint.GetOutsideAccess())
 	require.Equal(t, []flowtable.Gateway{gateway}, slices.Collect(table.Gateways()))
 	require.False(t, table.HasGatewayTable())
-	for publicPort, expected := range map[uint16]uint64{1023: 0, 1024: port.ID, 2047: port.ID, 2048: 0} {
-		owner, _ := table.FindBlockOwner(2, sharedAddress.Address, publicPort)
-		require.Equal(t, expected, owner.ID, publicPort)
-	}
 }

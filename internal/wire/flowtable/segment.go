@@ -42,7 +42,7 @@ func getAddressKey(address netip.Addr) uint64 {
 	return uint64(binary.BigEndian.Uint32(octets[:]))
 }
 
-// visitAddressKeys calls visit with the index and key of each IPv4 address and port block of
+// visitAddressKeys calls visit with the index and key of each IPv4 address of
 // an endpoint entry, or of each IPv4 CIDR of a peer entry.
 func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], key uint64)) {
 	switch kind := entry.Key().Kind; {
@@ -52,9 +52,6 @@ func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], k
 			if address.Is4() {
 				visit(&s.endpointsByAddress, getAddressKey(address))
 			}
-		}
-		if block := endpoint.GetOutsideAccess().Shared; block.AllocationID != 0 {
-			visit(&s.endpointsByAddress, getBlockKey(block.Address, block.FirstPort))
 		}
 	case kind == KindPeer:
 		for _, cidr := range entry.decodePeer().CIDRs {

@@ -39,6 +39,8 @@ func (g *Generator) generateOperation() apitypes.Operation {
 	tunnelAddress := fmt.Sprintf("198.18.0.%d", 1+g.random.IntN(20))
 	a, b := tenant+"/"+network, g.chooseName("tenant", 3)+"/"+g.chooseName("network", 2)
 	groups := []string{g.chooseName("group", 3)}
+	pool, publicIP := g.chooseName("pool", 2), g.chooseName("public-ip", 3)
+	targets := []apitypes.PublicIPTarget{{Port: port}, {Network: network}}
 	candidates := []struct {
 		weight int
 		apitypes.Operation
@@ -88,6 +90,15 @@ func (g *Generator) generateOperation() apitypes.Operation {
 			Type: g.chooseValue(apitypes.OperationPeeringCreate, apitypes.OperationPeeringRequest,
 				apitypes.OperationPeeringAccept, apitypes.OperationPeeringDelete),
 			Tenant: tenant, A: a, B: b,
+		}},
+		{2, apitypes.Operation{Type: apitypes.OperationHostUpdate, Name: host, Gateway: new(g.random.IntN(3) > 0)}},
+		{4, apitypes.Operation{Type: apitypes.OperationAddressPoolCreate, Name: pool, CIDR: fmt.Sprintf("203.0.113.%d/28", 16*g.random.IntN(3))}},
+		{1, apitypes.Operation{Type: apitypes.OperationAddressPoolDelete, Name: pool}},
+		{8, apitypes.Operation{Type: apitypes.OperationPublicIPCreate, Tenant: tenant, PublicIP: &apitypes.PublicIP{Name: publicIP, Pool: pool}}},
+		{8, apitypes.Operation{Type: apitypes.OperationPublicIPAttach, Tenant: tenant, Name: publicIP, Target: &targets[g.random.IntN(len(targets))]}},
+		{3, apitypes.Operation{
+			Type:   g.chooseValue(apitypes.OperationPublicIPDetach, apitypes.OperationPublicIPDelete, apitypes.OperationPublicIPEnable),
+			Tenant: tenant, Name: publicIP,
 		}},
 		{1, apitypes.Operation{Type: apitypes.OperationTokenCreate, Token: &apitypes.Token{
 			Name: tenant, Role: apitypes.RoleTenant, Tenant: tenant, SecretHash: apitypes.HashTokenSecret(tenant),

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // A Host is a registered machine.
@@ -19,6 +20,15 @@ type Host struct {
 	HasPrivilegedTunnelPort bool
 	TunnelMTU               uint16 // The largest guest MTU that the tunnel carries; 0 if unknown.
 	EnrolledVersion         uint64
+
+	IsGateway bool // False below feature level 4.
+}
+
+// GetBinding returns the host as table entries name it.
+func (h *Host) GetBinding() flowtable.Binding {
+	return flowtable.Binding{
+		HostID: h.ID, TunnelAddress: h.TunnelAddress, Fenced: h.Fenced, HasPrivilegedTunnelPort: h.HasPrivilegedTunnelPort, TunnelMTU: h.TunnelMTU,
+	}
 }
 
 // A Machine is whatever holds a host's certificate at one tunnel address.
@@ -41,6 +51,7 @@ func encodeHost(h *Host, _ *MessageBuffers) *storedpb.Host {
 		Id: h.ID, Version: h.Version, Name: h.Name, CreatedVersion: h.CreatedVersion, Rack: h.Rack,
 		TunnelIp: h.TunnelAddress.Addr().AsSlice(), TunnelPort: uint32(h.TunnelAddress.Port()), Fenced: h.Fenced,
 		HasPrivilegedTunnelPort: h.HasPrivilegedTunnelPort, TunnelMtu: uint32(h.TunnelMTU), EnrolledVersion: h.EnrolledVersion,
+		IsGateway: h.IsGateway,
 	}
 }
 
@@ -49,5 +60,6 @@ func decodeHost(m *storedpb.Host) *Host {
 		ID: m.Id, Version: m.Version, Name: m.Name, CreatedVersion: m.CreatedVersion, Rack: m.Rack,
 		TunnelAddress: netip.AddrPortFrom(decodeAddress(m.TunnelIp), uint16(m.TunnelPort)), Fenced: m.Fenced,
 		HasPrivilegedTunnelPort: m.HasPrivilegedTunnelPort, TunnelMTU: uint16(m.TunnelMtu), EnrolledVersion: m.EnrolledVersion,
+		IsGateway: m.IsGateway,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // A Port is an interface in a network.
@@ -28,6 +29,9 @@ type Port struct {
 	// Zero below feature level 3.
 	EarlierHostIDs [3]uint64 // The former hosts before that one, the latest first; then zeros.
 	MoveCount      uint64    // The number of times that the port has left a host.
+
+	// Outside has at most one of its fields, and none below feature level 4.
+	Outside flowtable.OutsideAccess
 }
 
 // listEarlierHostIDs returns EarlierHostIDs without its zeros.
@@ -92,6 +96,9 @@ func (p *Port) GetTableSize() int {
 		return 0
 	}
 	size := PortEntrySize + AddressSize*len(p.Addresses)
+	if p.NeedsGateways() {
+		size += OutsideAccessSize
+	}
 	for _, group := range p.Groups {
 		size += GroupLengthSize + len(group)
 	}
@@ -114,6 +121,7 @@ func encodePort(p *Port, buffers *MessageBuffers) *storedpb.Port {
 		MaxBitsPerSecond: p.Limits.BitsPerSecond, MaxPacketsPerSecond: p.Limits.PacketsPerSecond,
 		MaxNewConnectionsPerSecond: p.Limits.NewConnectionsPerSecond, MaxConcurrentConnections: p.Limits.ConcurrentConnections,
 	}
+	encodeOutsideAccess(p, &buffers.port)
 	return &buffers.port
 }
 
@@ -121,7 +129,7 @@ func decodePort(m *storedpb.Port) *Port {
 	port := &Port{
 		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId,
 		HostID: m.HostId, MigrationHostID: m.MigrationHostId, PreviousHostID: m.PreviousHostId, MoveCount: m.MoveCount,
-		Addresses: collection.MapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled,
+		Addresses: collection.MapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled, Outside: decodeOutsideAccess(m),
 		Limits: apitypes.PortLimits{
 			BitsPerSecond: m.MaxBitsPerSecond, PacketsPerSecond: m.MaxPacketsPerSecond,
 			NewConnectionsPerSecond: m.MaxNewConnectionsPerSecond, ConcurrentConnections: m.MaxConcurrentConnections,

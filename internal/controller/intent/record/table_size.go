@@ -6,4 +6,5 @@ const (
 	NetworkEntrySize, PeerEntrySize = 128, 32
 	PortEntrySize, RuleEntrySize    = 160, 96 // Without names and addresses.
 	AddressSize, GroupLengthSize    = 5, 2
+	OutsideAccessSize               = 24
 )

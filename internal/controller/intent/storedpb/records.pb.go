@@ -46,8 +46,12 @@ type Snapshot struct {
 	VersionHashes    *VersionHashes          `protobuf:"bytes,17,opt,name=version_hashes,json=versionHashes,proto3" json:"version_hashes,omitempty"`
 	Sessions         []*Session              `protobuf:"bytes,18,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	ReservedIds      []*ReservedIds          `protobuf:"bytes,19,rep,name=reserved_ids,json=reservedIds,proto3" json:"reserved_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From feature level 4.
+	AddressPools      []*AddressPool     `protobuf:"bytes,20,rep,name=address_pools,json=addressPools,proto3" json:"address_pools,omitempty"`
+	PublicIps         []*PublicIp        `protobuf:"bytes,21,rep,name=public_ips,json=publicIps,proto3" json:"public_ips,omitempty"`
+	ReleasedAddresses []*ReleasedAddress `protobuf:"bytes,22,rep,name=released_addresses,json=releasedAddresses,proto3" json:"released_addresses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -213,6 +217,27 @@ func (x *Snapshot) GetReservedIds() []*ReservedIds {
 	return nil
 }
 
+func (x *Snapshot) GetAddressPools() []*AddressPool {
+	if x != nil {
+		return x.AddressPools
+	}
+	return nil
+}
+
+func (x *Snapshot) GetPublicIps() []*PublicIp {
+	if x != nil {
+		return x.PublicIps
+	}
+	return nil
+}
+
+func (x *Snapshot) GetReleasedAddresses() []*ReleasedAddress {
+	if x != nil {
+		return x.ReleasedAddresses
+	}
+	return nil
+}
+
 type Host struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	Id                      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -226,6 +251,7 @@ type Host struct {
 	HasPrivilegedTunnelPort bool                   `protobuf:"varint,9,opt,name=has_privileged_tunnel_port,json=hasPrivilegedTunnelPort,proto3" json:"has_privileged_tunnel_port,omitempty"`
 	TunnelMtu               uint32                 `protobuf:"varint,10,opt,name=tunnel_mtu,json=tunnelMtu,proto3" json:"tunnel_mtu,omitempty"`
 	EnrolledVersion         uint64                 `protobuf:"varint,11,opt,name=enrolled_version,json=enrolledVersion,proto3" json:"enrolled_version,omitempty"`
+	IsGateway               bool                   `protobuf:"varint,12,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -335,6 +361,13 @@ func (x *Host) GetEnrolledVersion() uint64 {
 		return x.EnrolledVersion
 	}
 	return 0
+}
+
+func (x *Host) GetIsGateway() bool {
+	if x != nil {
+		return x.IsGateway
+	}
+	return false
 }
 
 type Tenant struct {
@@ -634,8 +667,12 @@ type Port struct {
 	MaxConcurrentConnections   uint64                 `protobuf:"varint,15,opt,name=max_concurrent_connections,json=maxConcurrentConnections,proto3" json:"max_concurrent_connections,omitempty"`
 	EarlierHostIds             []uint64               `protobuf:"varint,16,rep,packed,name=earlier_host_ids,json=earlierHostIds,proto3" json:"earlier_host_ids,omitempty"`
 	MoveCount                  uint64                 `protobuf:"varint,17,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	AllocationId               uint64                 `protobuf:"varint,18,opt,name=allocation_id,json=allocationId,proto3" json:"allocation_id,omitempty"`
+	PublicAddress              []byte                 `protobuf:"bytes,19,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	// 0 under one-to-one NAT.
+	FirstSharedPort uint32 `protobuf:"varint,20,opt,name=first_shared_port,json=firstSharedPort,proto3" json:"first_shared_port,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
@@ -783,6 +820,27 @@ func (x *Port) GetEarlierHostIds() []uint64 {
 func (x *Port) GetMoveCount() uint64 {
 	if x != nil {
 		return x.MoveCount
+	}
+	return 0
+}
+
+func (x *Port) GetAllocationId() uint64 {
+	if x != nil {
+		return x.AllocationId
+	}
+	return 0
+}
+
+func (x *Port) GetPublicAddress() []byte {
+	if x != nil {
+		return x.PublicAddress
+	}
+	return nil
+}
+
+func (x *Port) GetFirstSharedPort() uint32 {
+	if x != nil {
+		return x.FirstSharedPort
 	}
 	return 0
 }
@@ -1162,6 +1220,250 @@ func (x *Token) GetExpiresAt() *Time {
 	return nil
 }
 
+type AddressPool struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Cidr          *Prefix                `protobuf:"bytes,4,opt,name=cidr,proto3" json:"cidr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddressPool) Reset() {
+	*x = AddressPool{}
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressPool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressPool) ProtoMessage() {}
+
+func (x *AddressPool) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressPool.ProtoReflect.Descriptor instead.
+func (*AddressPool) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AddressPool) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AddressPool) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AddressPool) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddressPool) GetCidr() *Prefix {
+	if x != nil {
+		return x.Cidr
+	}
+	return nil
+}
+
+type PublicIp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	TenantId      uint64                 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	PoolId        uint64                 `protobuf:"varint,5,opt,name=pool_id,json=poolId,proto3" json:"pool_id,omitempty"`
+	Address       []byte                 `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	NetworkId     uint64                 `protobuf:"varint,7,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	PortId        uint64                 `protobuf:"varint,8,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
+	IsDisabled    bool                   `protobuf:"varint,9,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublicIp) Reset() {
+	*x = PublicIp{}
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublicIp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublicIp) ProtoMessage() {}
+
+func (x *PublicIp) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublicIp.ProtoReflect.Descriptor instead.
+func (*PublicIp) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PublicIp) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PublicIp) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PublicIp) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PublicIp) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *PublicIp) GetPoolId() uint64 {
+	if x != nil {
+		return x.PoolId
+	}
+	return 0
+}
+
+func (x *PublicIp) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
+func (x *PublicIp) GetNetworkId() uint64 {
+	if x != nil {
+		return x.NetworkId
+	}
+	return 0
+}
+
+func (x *PublicIp) GetPortId() uint64 {
+	if x != nil {
+		return x.PortId
+	}
+	return 0
+}
+
+func (x *PublicIp) GetIsDisabled() bool {
+	if x != nil {
+		return x.IsDisabled
+	}
+	return false
+}
+
+type ReleasedAddress struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	FormerTenantId uint64                 `protobuf:"varint,3,opt,name=former_tenant_id,json=formerTenantId,proto3" json:"former_tenant_id,omitempty"`
+	Address        []byte                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReleasedAddress) Reset() {
+	*x = ReleasedAddress{}
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasedAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasedAddress) ProtoMessage() {}
+
+func (x *ReleasedAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasedAddress.ProtoReflect.Descriptor instead.
+func (*ReleasedAddress) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReleasedAddress) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReleasedAddress) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReleasedAddress) GetFormerTenantId() uint64 {
+	if x != nil {
+		return x.FormerTenantId
+	}
+	return 0
+}
+
+func (x *ReleasedAddress) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
 // An IP address is 4 or 16 bytes in network byte order.
 type Prefix struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1173,7 +1475,7 @@ type Prefix struct {
 
 func (x *Prefix) Reset() {
 	*x = Prefix{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1487,7 @@ func (x *Prefix) String() string {
 func (*Prefix) ProtoMessage() {}
 
 func (x *Prefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1500,7 @@ func (x *Prefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
 func (*Prefix) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Prefix) GetAddress() []byte {
@@ -1225,7 +1527,7 @@ type PortRange struct {
 
 func (x *PortRange) Reset() {
 	*x = PortRange{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1539,7 @@ func (x *PortRange) String() string {
 func (*PortRange) ProtoMessage() {}
 
 func (x *PortRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1552,7 @@ func (x *PortRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortRange.ProtoReflect.Descriptor instead.
 func (*PortRange) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PortRange) GetMin() uint32 {
@@ -1277,7 +1579,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1591,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1604,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Time) GetUnixSeconds() int64 {
@@ -1323,7 +1625,8 @@ var File_internal_controller_intent_storedpb_records_proto protoreflect.FileDesc
 
 const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
-	"1internal/controller/intent/storedpb/records.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a2internal/controller/intent/storedpb/sessions.proto\x1a2internal/controller/intent/storedpb/snapshot.proto\"\xb9\b\n" +
+	"1internal/controller/intent/storedpb/records.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a2internal/controller/intent/storedpb/sessions.proto\x1a2internal/controller/intent/storedpb/snapshot.proto\"\x81\n" +
+	"\n" +
 	"\bSnapshot\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.fabric.stored.MetadataR\bmetadata\x12$\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.fabric.stored.EndR\x03end\x12)\n" +
@@ -1346,7 +1649,11 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\bmachines\x18\x10 \x01(\v2\x1d.fabric.machines.MachineStateR\bmachines\x12C\n" +
 	"\x0eversion_hashes\x18\x11 \x01(\v2\x1c.fabric.stored.VersionHashesR\rversionHashes\x122\n" +
 	"\bsessions\x18\x12 \x03(\v2\x16.fabric.stored.SessionR\bsessions\x12=\n" +
-	"\freserved_ids\x18\x13 \x03(\v2\x1a.fabric.stored.ReservedIdsR\vreservedIds\"\xde\x02\n" +
+	"\freserved_ids\x18\x13 \x03(\v2\x1a.fabric.stored.ReservedIdsR\vreservedIds\x12?\n" +
+	"\raddress_pools\x18\x14 \x03(\v2\x1a.fabric.stored.AddressPoolR\faddressPools\x126\n" +
+	"\n" +
+	"public_ips\x18\x15 \x03(\v2\x17.fabric.stored.PublicIpR\tpublicIps\x12M\n" +
+	"\x12released_addresses\x18\x16 \x03(\v2\x1e.fabric.stored.ReleasedAddressR\x11releasedAddresses\"\xfd\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1361,7 +1668,9 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
 	"tunnel_mtu\x18\n" +
 	" \x01(\rR\ttunnelMtu\x12)\n" +
-	"\x10enrolled_version\x18\v \x01(\x04R\x0fenrolledVersion\"\xa3\x03\n" +
+	"\x10enrolled_version\x18\v \x01(\x04R\x0fenrolledVersion\x12\x1d\n" +
+	"\n" +
+	"is_gateway\x18\f \x01(\bR\tisGateway\"\xa3\x03\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1388,7 +1697,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x05cidrs\x18\x05 \x03(\v2\x15.fabric.stored.PrefixR\x05cidrs\x12\x10\n" +
 	"\x03mtu\x18\x06 \x01(\rR\x03mtu\x12\x1f\n" +
 	"\vdns_servers\x18\a \x03(\fR\n" +
-	"dnsServers\"\xe5\x04\n" +
+	"dnsServers\"\xdd\x05\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1409,7 +1718,10 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x1amax_concurrent_connections\x18\x0f \x01(\x04R\x18maxConcurrentConnections\x12(\n" +
 	"\x10earlier_host_ids\x18\x10 \x03(\x04R\x0eearlierHostIds\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x11 \x01(\x04R\tmoveCount\"\xde\x04\n" +
+	"move_count\x18\x11 \x01(\x04R\tmoveCount\x12#\n" +
+	"\rallocation_id\x18\x12 \x01(\x04R\fallocationId\x12%\n" +
+	"\x0epublic_address\x18\x13 \x01(\fR\rpublicAddress\x12*\n" +
+	"\x11first_shared_port\x18\x14 \x01(\rR\x0ffirstSharedPort\"\xde\x04\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1452,7 +1764,29 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\vsecret_hash\x18\a \x01(\tR\n" +
 	"secretHash\x122\n" +
 	"\n" +
-	"expires_at\x18\b \x01(\v2\x13.fabric.stored.TimeR\texpiresAt\":\n" +
+	"expires_at\x18\b \x01(\v2\x13.fabric.stored.TimeR\texpiresAt\"v\n" +
+	"\vAddressPool\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12)\n" +
+	"\x04cidr\x18\x04 \x01(\v2\x15.fabric.stored.PrefixR\x04cidr\"\xf1\x01\n" +
+	"\bPublicIp\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1b\n" +
+	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12\x17\n" +
+	"\apool_id\x18\x05 \x01(\x04R\x06poolId\x12\x18\n" +
+	"\aaddress\x18\x06 \x01(\fR\aaddress\x12\x1d\n" +
+	"\n" +
+	"network_id\x18\a \x01(\x04R\tnetworkId\x12\x17\n" +
+	"\aport_id\x18\b \x01(\x04R\x06portId\x12\x1f\n" +
+	"\vis_disabled\x18\t \x01(\bR\n" +
+	"isDisabled\"\x7f\n" +
+	"\x0fReleasedAddress\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
+	"\x10former_tenant_id\x18\x03 \x01(\x04R\x0eformerTenantId\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\fR\aaddress\":\n" +
 	"\x06Prefix\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\"/\n" +
@@ -1475,7 +1809,7 @@ func file_internal_controller_intent_storedpb_records_proto_rawDescGZIP() []byte
 	return file_internal_controller_intent_storedpb_records_proto_rawDescData
 }
 
-var file_internal_controller_intent_storedpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_controller_intent_storedpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_controller_intent_storedpb_records_proto_goTypes = []any{
 	(*Snapshot)(nil),               // 0: fabric.stored.Snapshot
 	(*Host)(nil),                   // 1: fabric.stored.Host
@@ -1486,24 +1820,27 @@ var file_internal_controller_intent_storedpb_records_proto_goTypes = []any{
 	(*Rule)(nil),                   // 6: fabric.stored.Rule
 	(*Peering)(nil),                // 7: fabric.stored.Peering
 	(*Token)(nil),                  // 8: fabric.stored.Token
-	(*Prefix)(nil),                 // 9: fabric.stored.Prefix
-	(*PortRange)(nil),              // 10: fabric.stored.PortRange
-	(*Time)(nil),                   // 11: fabric.stored.Time
-	(*Metadata)(nil),               // 12: fabric.stored.Metadata
-	(*End)(nil),                    // 13: fabric.stored.End
-	(*SpanInterval)(nil),           // 14: fabric.stored.SpanInterval
-	(*NetworkVersion)(nil),         // 15: fabric.stored.NetworkVersion
-	(*Departure)(nil),              // 16: fabric.stored.Departure
-	(*KeyedResult)(nil),            // 17: fabric.stored.KeyedResult
-	(*HistoryElement)(nil),         // 18: fabric.stored.HistoryElement
-	(*machinepb.MachineState)(nil), // 19: fabric.machines.MachineState
-	(*VersionHashes)(nil),          // 20: fabric.stored.VersionHashes
-	(*Session)(nil),                // 21: fabric.stored.Session
-	(*ReservedIds)(nil),            // 22: fabric.stored.ReservedIds
+	(*AddressPool)(nil),            // 9: fabric.stored.AddressPool
+	(*PublicIp)(nil),               // 10: fabric.stored.PublicIp
+	(*ReleasedAddress)(nil),        // 11: fabric.stored.ReleasedAddress
+	(*Prefix)(nil),                 // 12: fabric.stored.Prefix
+	(*PortRange)(nil),              // 13: fabric.stored.PortRange
+	(*Time)(nil),                   // 14: fabric.stored.Time
+	(*Metadata)(nil),               // 15: fabric.stored.Metadata
+	(*End)(nil),                    // 16: fabric.stored.End
+	(*SpanInterval)(nil),           // 17: fabric.stored.SpanInterval
+	(*NetworkVersion)(nil),         // 18: fabric.stored.NetworkVersion
+	(*Departure)(nil),              // 19: fabric.stored.Departure
+	(*KeyedResult)(nil),            // 20: fabric.stored.KeyedResult
+	(*HistoryElement)(nil),         // 21: fabric.stored.HistoryElement
+	(*machinepb.MachineState)(nil), // 22: fabric.machines.MachineState
+	(*VersionHashes)(nil),          // 23: fabric.stored.VersionHashes
+	(*Session)(nil),                // 24: fabric.stored.Session
+	(*ReservedIds)(nil),            // 25: fabric.stored.ReservedIds
 }
 var file_internal_controller_intent_storedpb_records_proto_depIdxs = []int32{
-	12, // 0: fabric.stored.Snapshot.metadata:type_name -> fabric.stored.Metadata
-	13, // 1: fabric.stored.Snapshot.end:type_name -> fabric.stored.End
+	15, // 0: fabric.stored.Snapshot.metadata:type_name -> fabric.stored.Metadata
+	16, // 1: fabric.stored.Snapshot.end:type_name -> fabric.stored.End
 	1,  // 2: fabric.stored.Snapshot.hosts:type_name -> fabric.stored.Host
 	2,  // 3: fabric.stored.Snapshot.tenants:type_name -> fabric.stored.Tenant
 	4,  // 4: fabric.stored.Snapshot.networks:type_name -> fabric.stored.Network
@@ -1511,27 +1848,31 @@ var file_internal_controller_intent_storedpb_records_proto_depIdxs = []int32{
 	6,  // 6: fabric.stored.Snapshot.rules:type_name -> fabric.stored.Rule
 	7,  // 7: fabric.stored.Snapshot.peerings:type_name -> fabric.stored.Peering
 	8,  // 8: fabric.stored.Snapshot.tokens:type_name -> fabric.stored.Token
-	14, // 9: fabric.stored.Snapshot.span_intervals:type_name -> fabric.stored.SpanInterval
-	15, // 10: fabric.stored.Snapshot.network_versions:type_name -> fabric.stored.NetworkVersion
-	16, // 11: fabric.stored.Snapshot.departures:type_name -> fabric.stored.Departure
-	17, // 12: fabric.stored.Snapshot.keyed_results:type_name -> fabric.stored.KeyedResult
-	18, // 13: fabric.stored.Snapshot.operation_history:type_name -> fabric.stored.HistoryElement
-	18, // 14: fabric.stored.Snapshot.value_history:type_name -> fabric.stored.HistoryElement
-	19, // 15: fabric.stored.Snapshot.machines:type_name -> fabric.machines.MachineState
-	20, // 16: fabric.stored.Snapshot.version_hashes:type_name -> fabric.stored.VersionHashes
-	21, // 17: fabric.stored.Snapshot.sessions:type_name -> fabric.stored.Session
-	22, // 18: fabric.stored.Snapshot.reserved_ids:type_name -> fabric.stored.ReservedIds
-	3,  // 19: fabric.stored.Tenant.limits:type_name -> fabric.stored.QuotaLimit
-	9,  // 20: fabric.stored.Network.cidrs:type_name -> fabric.stored.Prefix
-	9,  // 21: fabric.stored.Rule.remote_cidr:type_name -> fabric.stored.Prefix
-	10, // 22: fabric.stored.Rule.port_range:type_name -> fabric.stored.PortRange
-	9,  // 23: fabric.stored.Rule.peer_cidr:type_name -> fabric.stored.Prefix
-	11, // 24: fabric.stored.Token.expires_at:type_name -> fabric.stored.Time
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	17, // 9: fabric.stored.Snapshot.span_intervals:type_name -> fabric.stored.SpanInterval
+	18, // 10: fabric.stored.Snapshot.network_versions:type_name -> fabric.stored.NetworkVersion
+	19, // 11: fabric.stored.Snapshot.departures:type_name -> fabric.stored.Departure
+	20, // 12: fabric.stored.Snapshot.keyed_results:type_name -> fabric.stored.KeyedResult
+	21, // 13: fabric.stored.Snapshot.operation_history:type_name -> fabric.stored.HistoryElement
+	21, // 14: fabric.stored.Snapshot.value_history:type_name -> fabric.stored.HistoryElement
+	22, // 15: fabric.stored.Snapshot.machines:type_name -> fabric.machines.MachineState
+	23, // 16: fabric.stored.Snapshot.version_hashes:type_name -> fabric.stored.VersionHashes
+	24, // 17: fabric.stored.Snapshot.sessions:type_name -> fabric.stored.Session
+	25, // 18: fabric.stored.Snapshot.reserved_ids:type_name -> fabric.stored.ReservedIds
+	9,  // 19: fabric.stored.Snapshot.address_pools:type_name -> fabric.stored.AddressPool
+	10, // 20: fabric.stored.Snapshot.public_ips:type_name -> fabric.stored.PublicIp
+	11, // 21: fabric.stored.Snapshot.released_addresses:type_name -> fabric.stored.ReleasedAddress
+	3,  // 22: fabric.stored.Tenant.limits:type_name -> fabric.stored.QuotaLimit
+	12, // 23: fabric.stored.Network.cidrs:type_name -> fabric.stored.Prefix
+	12, // 24: fabric.stored.Rule.remote_cidr:type_name -> fabric.stored.Prefix
+	13, // 25: fabric.stored.Rule.port_range:type_name -> fabric.stored.PortRange
+	12, // 26: fabric.stored.Rule.peer_cidr:type_name -> fabric.stored.Prefix
+	14, // 27: fabric.stored.Token.expires_at:type_name -> fabric.stored.Time
+	12, // 28: fabric.stored.AddressPool.cidr:type_name -> fabric.stored.Prefix
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_records_proto_init() }
@@ -1548,7 +1889,7 @@ func file_internal_controller_intent_storedpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_storedpb_records_proto_rawDesc), len(file_internal_controller_intent_storedpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

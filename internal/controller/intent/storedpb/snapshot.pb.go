@@ -35,8 +35,12 @@ type Metadata struct {
 	Level1Tokens []*Level1Token `protobuf:"bytes,8,rep,name=level1_tokens,json=level1Tokens,proto3" json:"level1_tokens,omitempty"`
 	// From feature level 4.
 	HashCheckpoints []*HashCheckpoint `protobuf:"bytes,9,rep,name=hash_checkpoints,json=hashCheckpoints,proto3" json:"hash_checkpoints,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	GatewayVersion  uint64            `protobuf:"varint,10,opt,name=gateway_version,json=gatewayVersion,proto3" json:"gateway_version,omitempty"`
+	// Each range has its first address in the high 32 bits, and its last in the others.
+	ConfirmedAddresses []uint64 `protobuf:"fixed64,11,rep,packed,name=confirmed_addresses,json=confirmedAddresses,proto3" json:"confirmed_addresses,omitempty"`
+	UnverifiedHostIds  []uint64 `protobuf:"varint,12,rep,packed,name=unverified_host_ids,json=unverifiedHostIds,proto3" json:"unverified_host_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -128,6 +132,27 @@ func (x *Metadata) GetLevel1Tokens() []*Level1Token {
 func (x *Metadata) GetHashCheckpoints() []*HashCheckpoint {
 	if x != nil {
 		return x.HashCheckpoints
+	}
+	return nil
+}
+
+func (x *Metadata) GetGatewayVersion() uint64 {
+	if x != nil {
+		return x.GatewayVersion
+	}
+	return 0
+}
+
+func (x *Metadata) GetConfirmedAddresses() []uint64 {
+	if x != nil {
+		return x.ConfirmedAddresses
+	}
+	return nil
+}
+
+func (x *Metadata) GetUnverifiedHostIds() []uint64 {
+	if x != nil {
+		return x.UnverifiedHostIds
 	}
 	return nil
 }
@@ -1055,7 +1080,7 @@ var File_internal_controller_intent_storedpb_snapshot_proto protoreflect.FileDes
 
 const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\"\xa8\x03\n" +
+	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\"\xb2\x04\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12#\n" +
@@ -1065,7 +1090,11 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\x0elast_level1_id\x18\x06 \x01(\x04R\flastLevel1Id\x12/\n" +
 	"\x14next_swept_key_owner\x18\a \x01(\x04R\x11nextSweptKeyOwner\x12?\n" +
 	"\rlevel1_tokens\x18\b \x03(\v2\x1a.fabric.stored.Level1TokenR\flevel1Tokens\x12H\n" +
-	"\x10hash_checkpoints\x18\t \x03(\v2\x1d.fabric.stored.HashCheckpointR\x0fhashCheckpoints\"M\n" +
+	"\x10hash_checkpoints\x18\t \x03(\v2\x1d.fabric.stored.HashCheckpointR\x0fhashCheckpoints\x12'\n" +
+	"\x0fgateway_version\x18\n" +
+	" \x01(\x04R\x0egatewayVersion\x12/\n" +
+	"\x13confirmed_addresses\x18\v \x03(\x06R\x12confirmedAddresses\x12.\n" +
+	"\x13unverified_host_ids\x18\f \x03(\x04R\x11unverifiedHostIds\"M\n" +
 	"\x0eHashCheckpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\funix_seconds\x18\x02 \x01(\x03R\vunixSeconds\"M\n" +

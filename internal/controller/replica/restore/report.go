@@ -74,7 +74,7 @@ func (r *Reporter) CompareRestore(ctx context.Context, report *client.RestoreRep
 			var sourceIDs map[uint64]bool
 			report.DisconnectedPorts, sourceIDs = r.listDisconnectedPorts(machines, report.Hosts, tables)
 			report.RevivedPorts = r.listRevivedPorts(machines, tables, report.DisconnectedPorts)
-			return cmp.Or(r.recordAffectedHosts(ctx, report, machines, sourceIDs), r.addRuleChanges(report, tables))
+			return cmp.Or(r.recordAffectedHosts(ctx, report, machines, sourceIDs), r.addRuleChanges(report, tables), r.comparePublicIPs(ctx, report, tables))
 		}
 		if err := r.replica.CommitMachineFaults(ctx, faults); err != nil {
 			return err

@@ -69,7 +69,7 @@ func (r *Reporter) listRuleChanges(tables hostTables, isInstalled map[uint64]boo
 	maps.DeleteFunc(restored, func(networkID uint64, _ *flowtable.EntrySet) bool { return isInstalled[networkID] })
 	r.replica.ReadSegments(func(state *intent.State, compiled *compiler.Compiler) {
 		for networkID := range tables.Installed {
-			if state.GetNetworkByID(networkID) != nil {
+			if state.GetNetworkByID(networkID) != nil || flowtable.IsProviderSegment(networkID) {
 				restored[networkID] = compiled.GetSegment(networkID)
 			}
 		}
@@ -84,10 +84,16 @@ func listRuleNames(entries []client.TableEntry) (names []string) {
 	for _, entry := range entries {
 		name := fmt.Sprint(entry.Kind, " ", entry.ID)
 		switch value := entry.Value.(type) {
-		case flowtable.Network, flowtable.Port, flowtable.Peer:
+		case flowtable.Network, flowtable.Port, flowtable.Peer, flowtable.Mapping:
 			continue
 		case flowtable.Rule:
 			name = value.Name
+		case flowtable.Gateway:
+			names = append(names, "gateway "+value.TunnelAddress.String())
+			continue
+		case flowtable.Pool:
+			names = append(names, "address pool "+value.CIDR.String())
+			continue
 		}
 		names = append(names, cmp.Or(entry.Network, fmt.Sprintf("network-%d", entry.NetworkID))+"/"+name)
 	}

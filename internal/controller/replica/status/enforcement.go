@@ -101,6 +101,12 @@ func (r *Reader) selectMachineFaults(list *replica.MachineFaultList, query Enfor
 	return selected
 }
 
+// IsEnforced reports whether no host and no machine fault keeps scope pending. The replica must have applied scope.Version.
+func (r *Reader) IsEnforced(scope span.Scope) bool {
+	hostIDs, _ := r.index.ListPendingHosts(pending.Query{Scope: scope}, true)
+	return len(hostIDs)+len(r.selectMachineFaults(r.replica.GetMachineFaults(), EnforcementQuery{}, scope)) == 0
+}
+
 // hostDetails is read once for all versions of a query.
 type hostDetails struct {
 	*intent.HostSet
