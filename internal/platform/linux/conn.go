@@ -13,8 +13,8 @@ import (
 
 // A transfer reads or writes a non-blocking descriptor without allocating. It must not be copied after initialize.
 type transfer struct {
-	name              string
-	systemCall, flags uintptr
+	name       string
+	systemCall uintptr
 	// attempt is the argument of RawConn.Read or RawConn.Write.
 	attempt func(fd uintptr) bool
 	buffer  []byte
@@ -22,12 +22,12 @@ type transfer struct {
 	errno   syscall.Errno
 }
 
-func (t *transfer) initialize(name string, systemCall, flags uintptr) {
-	t.name, t.systemCall, t.flags, t.attempt = name, systemCall, flags, t.callKernel
+func (t *transfer) initialize(name string, systemCall uintptr) {
+	t.name, t.systemCall, t.attempt = name, systemCall, t.callKernel
 }
 
 func (t *transfer) callKernel(fd uintptr) (isDone bool) {
-	t.count, _, t.errno = unix.RawSyscall6(t.systemCall, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer)), t.flags, 0, 0)
+	t.count, _, t.errno = unix.RawSyscall(t.systemCall, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer)))
 	return t.errno != unix.EAGAIN
 }
 
@@ -59,8 +59,7 @@ type Socket interface {
 }
 
 // A Conn is a Socket with raw reads and writes. Deadlines and Close keep their meaning. At most one read and one write may be in
-// progress at a time. It is one object, because the state of one connection among thousands is in no CPU cache. For the same reason
-// it calls recvfrom and sendto, which skip the kernel's file layer.
+// progress at a time. It is one object, because the state of one connection among thousands is in no CPU cache.
 type Conn struct {
 	Socket
 	raw            syscall.RawConn
@@ -77,8 +76,8 @@ func WrapSocket(socket Socket) (net.Conn, error) {
 // Initialize is WrapSocket for an embedded Conn, which must not be copied afterwards.
 func (c *Conn) Initialize(socket Socket) (err error) {
 	c.Socket = socket
-	c.reader.initialize("read", unix.SYS_RECVFROM, 0)
-	c.writer.initialize("write", unix.SYS_SENDTO, unix.MSG_NOSIGNAL)
+	c.reader.initialize("read", unix.SYS_READ)
+	c.writer.initialize("write", unix.SYS_WRITE)
 	c.attemptOnce = func(fd uintptr) { c.writer.callKernel(fd) }
 	c.raw, err = socket.SyscallConn()
 	return err

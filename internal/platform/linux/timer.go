@@ -19,7 +19,7 @@ type counterFile struct {
 
 func (f *counterFile) adoptDescriptor(fd int, name string) (err error) {
 	f.File = os.NewFile(uintptr(fd), name)
-	f.reader.initialize("read", unix.SYS_READ, 0)
+	f.reader.initialize("read", unix.SYS_READ)
 	f.raw, err = f.SyscallConn()
 	return err
 }
