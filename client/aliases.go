@@ -79,6 +79,9 @@ const (
 	ExpectedMembershipVersionHeader = apitypes.ExpectedMembershipVersionHeader
 	ExpectedReplicaIDHeader         = apitypes.ExpectedReplicaIDHeader
 	FingerprintHeader               = apitypes.FingerprintHeader
+	RoleHeader                      = apitypes.RoleHeader
+	RoleHeaderFollower              = apitypes.RoleHeaderFollower
+	RoleHeaderLeader                = apitypes.RoleHeaderLeader
 	KeySequenceHeader               = apitypes.KeySequenceHeader
 	MaxBatchLength                  = apitypes.MaxBatchLength
 	OperationFeatureLevelSet        = apitypes.OperationFeatureLevelSet

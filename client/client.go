@@ -82,7 +82,7 @@ func ReadTokenFile(path string) (string, error) {
 }
 
 // A Client calls the API of one cluster. It keeps using the replica that last answered, and retries a
-// failed call on the next one. It is safe for concurrent use.
+// failed call on the next one. A client that sends many batches moves to the leader. It is safe for concurrent use.
 type Client struct {
 	sender *transport.Sender
 	// sessionRenewals keeps the client's queues from evicting each other's new sessions.

@@ -10,6 +10,13 @@ const (
 	CodeMissingPredecessor = "missing_predecessor"
 )
 
+// RoleHeader, in a response to a batch or to /readyz, is RoleHeaderLeader or RoleHeaderFollower. The leader commits a round trip sooner.
+const (
+	RoleHeader         = "Fabric-Role"
+	RoleHeaderLeader   = "leader"
+	RoleHeaderFollower = "follower"
+)
+
 // MaxBatchLength is the largest number of transactions in one batch.
 const MaxBatchLength = 1000
 

@@ -51,6 +51,7 @@ type attempt struct {
 	// isBodyInterrupted is true even if readBody accepted the partial response.
 	isBodyInterrupted bool
 	retryAfter        time.Duration
+	role              string // The RoleHeader of the response.
 	// renewsKeySequence marks the first attempt of a call that was refused for an outdated KeySequenceHeader.
 	renewsKeySequence bool
 	// detached is set if the exchange continues after a hedge or a timeout.
@@ -101,6 +102,7 @@ func (a *attempt) exchangeMessages(ctx context.Context) error {
 		return explainError(err)
 	}
 	defer response.Body.Close()
+	a.role = response.Header.Get(apitypes.RoleHeader)
 	if a.endpoint != nil {
 		a.endpoint.resetSilence(a.httpClient)
 	}

@@ -72,7 +72,7 @@ func (a *attempt) adoptResult(d *detachedAttempt) error {
 	}
 	a.isConnected.Store(d.isConnected.Load())
 	a.isRepeated.Store(d.isRepeated.Load())
-	a.isBodyInterrupted, a.retryAfter = d.isBodyInterrupted, d.retryAfter
+	a.isBodyInterrupted, a.retryAfter, a.role = d.isBodyInterrupted, d.retryAfter, d.role
 	if d.err != nil {
 		return d.err
 	}

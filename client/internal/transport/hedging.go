@@ -152,12 +152,13 @@ func (e *endpoint) confirmReadiness(ctx context.Context) bool {
 
 // probeReadiness accepts any status below 500, so that a proxy that forwards only /v1 causes no hedging.
 func (e *endpoint) probeReadiness(ctx context.Context) bool {
-	probe := attempt{
-		Request: Request{Path: "/readyz"}, readBody: DiscardBody, baseURL: e.url, httpClient: e.getHTTPClient(), timeout: ProbeTimeout,
-	}
-	err := probe.exchangeMessages(ctx)
+	err := e.newProbe().exchangeMessages(ctx)
 	problem, isProblem := errors.AsType[*apitypes.Problem](err)
 	return err == nil || isProblem && problem.Status < http.StatusInternalServerError
+}
+
+func (e *endpoint) newProbe() *attempt {
+	return &attempt{Request: Request{Path: "/readyz"}, readBody: DiscardBody, baseURL: e.url, httpClient: e.getHTTPClient(), timeout: ProbeTimeout}
 }
 
 // SleepFor returns false if ctx ends first.

@@ -187,6 +187,9 @@ func (c *Sender) runAttempt(ctx context.Context, a *attempt, schedule *retrySche
 	if a.retryAfter > 0 {
 		schedule.postponeServer(target.getServerKey(), a.retryAfter)
 	}
+	if err == nil && a.IsBatch && a.role == apitypes.RoleHeaderFollower {
+		c.recordFollowerBatch(index)
+	}
 	hasFailed := a.isBodyInterrupted || isUntrusted(err) || err != nil && IsReplicaFailure(err)
 	// One cancellation shows no fault, but callers may cancel every attempt before its timeout.
 	if hasFailed && (!errors.Is(ctx.Err(), context.Canceled) || target.isSilentFor(a.httpClient, c.Config.AttemptTimeout)) {

@@ -28,7 +28,7 @@ type Config struct {
 	ConnectTimeout time.Duration
 }
 
-// A Sender keeps using the replica that last answered. It is safe for concurrent use.
+// A Sender keeps using the replica that last answered, except that batches move it to the leader. It is safe for concurrent use.
 type Sender struct {
 	// Config must not change after the first request.
 	Config        Config
@@ -36,7 +36,8 @@ type Sender struct {
 	endpoints     []*endpoint
 	endpointIndex atomic.Int64
 	// keySequence is the KeySequenceHeader of the latest response.
-	keySequence atomic.Uint64
+	keySequence  atomic.Uint64
+	leaderSearch leaderSearch
 }
 
 // NewSender opens no connection.

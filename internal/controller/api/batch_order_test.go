@@ -120,3 +120,21 @@ func TestPipelinedQueueKeepsOrderWithReorderingAndRefusals(t *testing.T) {
 		}
 	})
 }
+
+func TestQueueMovesToTheLeader(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		cluster := controllertest.StartCluster(t, 3)
+		apiClient := cluster.NewClient(cluster.Token, cluster.Replicas[1], cluster.Replicas[2], cluster.Replicas[0])
+		_, err := apiClient.Commit(t.Context(), client.Operation{Type: client.OperationTenantCreate, Tenant: "acme"})
+		require.NoError(t, err)
+		queue := apiClient.NewQueue(client.QueueOptions{})
+		defer queue.Close()
+		for range 10 {
+			requireConsecutiveVersions(t, submitAlternately(t, queue, 1))
+			time.Sleep(100 * time.Millisecond)
+		}
+		status, err := apiClient.GetLocalStatus(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, status.Leader, status.Replica)
+	})
+}

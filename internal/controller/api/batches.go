@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"net/http"
 	"reflect"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -77,6 +78,7 @@ func (s *server) commitBatch(r *request, body *batchBody) (response client.Batch
 	if err != nil {
 		return response, err
 	}
+	s.setRoleHeader(r.writer)
 	response.Window = s.getSessionWindow()
 	response.Results = make([]client.BatchResult, len(outcomes))
 	for index, outcome := range outcomes {
@@ -90,6 +92,14 @@ func (s *server) commitBatch(r *request, body *batchBody) (response client.Batch
 		s.addEnforcement(r, response.Results, wait)
 	}
 	return response, nil
+}
+
+func (s *server) setRoleHeader(writer http.ResponseWriter) {
+	role := client.RoleHeaderFollower
+	if s.Replica.Consensus().IsLeader() {
+		role = client.RoleHeaderLeader
+	}
+	writer.Header().Set(client.RoleHeader, role)
 }
 
 func (s *server) proposeBatch(r *request, body *batchBody) (outcomes []intent.Outcome, isCongested []bool, err error) {

@@ -123,7 +123,10 @@ func NewHandler(config Config) http.Handler {
 	})
 	mux.Handle("GET /openapi.json", newOpenAPIHandler(routes, config.SoftwareVersion))
 	mux.Handle("GET /livez", config.Monitoring)
-	mux.Handle("GET /readyz", config.Monitoring)
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, r *http.Request) {
+		s.setRoleHeader(writer)
+		config.Monitoring.ServeHTTP(writer, r)
+	})
 	mux.Handle("GET /console/", http.StripPrefix("/console", config.Console))
 	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	return mux

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -49,7 +50,8 @@ type engine struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	intake intake
+	intake   intake
+	isLeader atomic.Bool // Follows role.
 	// Guarded by node.applyMutex.
 	applier          applier
 	snapshotPauseEnd time.Time

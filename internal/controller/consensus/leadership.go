@@ -64,6 +64,7 @@ func (e *engine) setLeader(state *raft.SoftState) {
 		e.isForwardingPaused = false
 	}
 	e.role, e.leaderID = state.RaftState, state.Lead
+	e.isLeader.Store(e.role == raft.StateLeader)
 }
 
 func (e *engine) recordElection() {

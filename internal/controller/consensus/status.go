@@ -53,6 +53,12 @@ func (n *Node) GetStatus() Status {
 	return status
 }
 
+// IsLeader is a hint that takes no lock.
+func (n *Node) IsLeader() bool {
+	e := n.engine.Load()
+	return e != nil && e.isLeader.Load()
+}
+
 // GetQuorumContactTime returns the latest time since which a majority of the voters has sent this replica any message.
 // Unlike GetConfirmedTime, it advances during an election and while the applier lags. It is zero without usable state,
 // and while CheckCompletion fails.
