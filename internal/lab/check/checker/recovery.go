@@ -15,6 +15,7 @@ const resyncAllowance = 64 << 10
 // checkRecoveryBounds checks the criteria that hold for each change, read or host, and sets their figures.
 func (c *checker) checkRecoveryBounds(changes changeTimes) {
 	c.checkLatencyWithQuorum(changes)
+	c.measureReplicaFaults(changes)
 	c.checkStatusReads()
 	c.checkResyncSizes()
 	c.checkHandshakeCounts()
@@ -39,6 +40,24 @@ func (c *checker) checkLatencyWithQuorum(changes changeTimes) {
 			}
 		}
 	}
+}
+
+// measureReplicaFaults assigns each change to the last fault of a replica that began before the change was enforced.
+func (c *checker) measureReplicaFaults(changes changeTimes) {
+	var startTimes []time.Duration
+	for _, o := range slices.Concat(c.replicas.outages...) {
+		if o.blocksControl() {
+			startTimes = append(startTimes, o.possible.Start)
+		}
+	}
+	slices.Sort(startTimes)
+	latencies := make([]workload.Milliseconds, len(startTimes))
+	for _, change := range changes {
+		if count, _ := slices.BinarySearch(startTimes, change.End); count > 0 {
+			latencies[count-1] = max(latencies[count-1], workload.ToMilliseconds(change.End-change.Start))
+		}
+	}
+	c.report.MaxLatencyByReplicaFault = latencies
 }
 
 func (c *checker) checkStatusReads() {

@@ -157,3 +157,14 @@ func TestFindAppliedTimeEqualsAFullSearch(t *testing.T) {
 		assert.Equal(t, h.applied.getTime(version), h.findAppliedTime(version), "version=%d", version)
 	}
 }
+
+func TestSlowestChangeIsReportedForEachReplicaFault(t *testing.T) {
+	actual := checkFixture(t, func(f *fixture) {
+		f.addReplicaDowntime(1000, 1500, 1, workload.DiskKept)
+		f.addReplicaDowntime(3000, 3500, 2, workload.DiskKept)
+		addSlowChange(f, 100, 700)
+		addSlowChange(f, 990, 300)
+		addSlowChange(f, 3100, 200)
+	})
+	assert.Equal(t, []workload.Milliseconds{300, 200}, actual.MaxLatencyByReplicaFault)
+}

@@ -87,6 +87,8 @@ type Changes struct {
 	Spans                map[string]SpanClass `json:"span_classes"`
 	PeakSpans            map[string]SpanClass `json:"peak_span_classes,omitempty"`
 	MaxLatencyWithQuorum milliseconds         `json:"max_latency_with_quorum_ms"`
+	// MaxLatencyByReplicaFault has the slowest change from the start of each fault until the next.
+	MaxLatencyByReplicaFault []milliseconds `json:"max_latency_ms_by_replica_fault,omitempty"`
 	// AnswerLatency runs from at_ms until the API says "enforced", for the changes that await no switch with a fault.
 	AnswerLatency        Distribution            `json:"enforced_answer_ms"`
 	AnswerLatencyByLabel map[string]Distribution `json:"enforced_answer_ms_by_label"`

@@ -77,6 +77,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 	fmt.Fprintf(table, "elections: %d\nresyncs: %d\n", r.ElectionCount, r.ResyncCount)
 	fmt.Fprintf(table, "write outage (ms): %.0f\nquorum recovery (ms): %.0f\n", r.MaxWriteOutage, r.MaxQuorumRecovery)
+	if len(r.MaxLatencyByReplicaFault) > 0 {
+		fmt.Fprintf(table, "slowest change after each replica fault (ms): %.0f\n", r.MaxLatencyByReplicaFault)
+	}
 	fmt.Fprintf(table, "refused attempts: %d\nstatus 429: %d\n", r.RefusedAttemptCount, r.ThrottledCount)
 	if r.UnrecordedChangeCount > 0 {
 		fmt.Fprintf(table, "unrecorded changes: %d\n", r.UnrecordedChangeCount)
