@@ -15,5 +15,5 @@ With syncs of 1.7 s on all replicas, every leader resigned and nothing committed
 - **Cost:** A leader that has resigned before notices a link that loses large packets later, until it has had fast
   commits.
 - **Test:** `TestSlowDisksStillCommit`, which timed out without the fix. `TestLeaderAwaitsTwoWritesToADiskLikeItsOwn`,
-  `TestWatchdogTimeoutShrinksOnlyAfterFastResponses` and `TestTimeoutsGrowFurtherWhileElectionsFail` cover the rules.
+  `TestTimeoutDoublesWithEachResignationAndShrinksOnlyUnderAHealthyLeader` and `TestTimeoutsGrowFurtherWhileElectionsFail` cover the rules.
   Two older tests now state their preconditions: terms with a leader, and no recent transfer or slow write.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"norvale.example/fabric/internal/controller/consensus/health"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -50,19 +52,19 @@ func TestLeaderKeepsRequiredFollowerThatSendsNoLargeMessages(t *testing.T) {
 			c := startCluster(t, test.voterCount, Config{})
 			leader := c.waitForLeader()
 			e := c.getReplica(leader).engine.Load()
-			waitForTicks := func(count uint64) (expiryCount int) {
+			waitForTicks := func(count uint64) (hasResigned bool) {
 				var startTick uint64
-				e.update(func() { startTick, e.echoTimeout, e.rankTimeout = e.tickCount, watchdogTimeout{}, watchdogTimeout{} })
+				e.update(func() { startTick, e.health = e.tickCount, health.State{} })
 				testutil.WaitUntil(t, "the ticks have passed", func() (hasPassed bool) {
 					for _, replica := range c.listRunning() { // As package replica does.
 						replica.config.Transport.Broadcast(transport.KindStateSummary, nil)
 					}
 					e.update(func() {
-						hasPassed, expiryCount = e.tickCount > startTick+count, e.echoTimeout.doublingCount+e.rankTimeout.doublingCount
+						hasPassed, hasResigned = e.tickCount > startTick+count, e.health.HasResignedRecently()
 					})
 					return hasPassed
 				})
-				return expiryCount
+				return hasResigned
 			}
 			steps := []func(){func() {
 				for offset := test.voterCount/2 + 1; offset < test.voterCount; offset++ {
@@ -77,8 +79,21 @@ func TestLeaderKeepsRequiredFollowerThatSendsNoLargeMessages(t *testing.T) {
 			steps[0]()
 			waitForTicks(4 * probeIntervalTicks)
 			steps[1]()
-			require.Zero(t, waitForTicks(2*uint64(commitTimeoutTicks)))
+			require.False(t, waitForTicks(2*uint64(health.ResignationTicks)))
 		})
+	}
+}
+
+// evaluateHealthWithContact is one tick of a replica whose small messages arrive, although the caller holds the mutex.
+func (e *engine) evaluateHealthWithContact() {
+	e.health.RecordContact()
+	e.evaluateHealth(e.observeHealth())
+}
+
+func (e *engine) resignWithoutEchoes() {
+	silent := health.Voter{IsProbed: true, EchoAge: math.MaxInt, TransferAge: math.MaxInt, ReceiveAge: math.MaxInt}
+	for e.role == raft.StateLeader {
+		e.evaluateHealth(&health.Observation{IsLeader: true, HasLeader: true, HasLongTimeouts: true, Voters: health.Voters{{IsSelf: true}, silent}})
 	}
 }
 
@@ -90,12 +105,12 @@ func testLeaderThatCannotCommitResigns(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	// No append response arrives while the mutex is held.
 	c.updateEngine(raft.StateLeader, func(e *engine) {
-		e.commitTimeout = watchdogTimeout{}
+		e.health = health.State{}
 		_ = e.raft.Propose(nil)
 		e.dispatchOutput()
 		clear(e.followers) // Their joins were recent transfers.
-		for range commitTimeoutTicks + 2*e.getWriteTicks() + 2 {
-			e.tickCommitWatchdog()
+		for range health.ResignationTicks + 2*e.getWriteTicks() + 2 {
+			e.evaluateHealthWithContact()
 		}
 		require.NotEqual(t, raft.StateLeader, e.role)
 	})
@@ -110,10 +125,12 @@ func testResignedLeaderCampaignsOnlyIfNoOtherIsElected(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	preVote := &raftpb.Message{Type: raftpb.MsgPreVote.Enum()}
 	c.updateEngine(raft.StateLeader, func(e *engine) {
-		e.resignLeadership("test")
+		e.resignWithoutEchoes()
 		require.NotEqual(t, raft.StateLeader, e.role)
 		require.True(t, e.isDelayedCandidacy(preVote))
-		e.ticksWithoutLeader = campaignDelayTicks
+		for range health.CampaignDelayTicks {
+			e.evaluateHealthWithContact()
+		}
 		require.False(t, e.isDelayedCandidacy(preVote))
 	})
 	c.commitCommands(0, 1)

@@ -12,16 +12,17 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"norvale.example/fabric/internal/controller/consensus/health"
 	"norvale.example/fabric/internal/controller/consensus/raftstore"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 )
 
 // Timeouts count ticks, which a stalled process skips, so that its own stall does not expire them.
 const (
-	tickInterval = 50 * time.Millisecond
-	// A follower campaigns after electionTicks to 2*electionTicks-1 ticks without a leader, unless its
-	// failureDetector was faster. An electionBackoff multiplies both timeouts.
-	electionTicks = 8
+	tickInterval = health.TickInterval
+	// A follower campaigns after electionTicks to 2*electionTicks-1 ticks without a leader, unless
+	// package health was faster. An electionBackoff multiplies both timeouts.
+	electionTicks = health.ElectionTicks
 	// Requests and membership changes that Raft may have dropped are repeated every retryTicks.
 	retryTicks = 2
 	// maxQuorumTimeoutTicks bounds how long slow confirmations delay the detection of a lost quorum.
@@ -68,9 +69,10 @@ type engine struct {
 	members, latestMembers Membership
 	routes                 map[uint64]Member         // By Raft id.
 	followers              map[uint64]*followerState // By Raft id.
+	links                  map[string]*linkState     // By name.
 	tickCount              uint64
 	lastResponse           appendResponse
-	detector               failureDetector
+	health                 health.State
 	backoff                electionBackoff
 	// deferredPreVote is the last request that Raft ignored because this replica still had a leader.
 	deferredPreVote *raftpb.Message
@@ -90,9 +92,6 @@ type engine struct {
 	verification
 	snapshotTransfer
 	promotion
-	commitWatchdog
-	linkProber
-	linkMonitor
 	relayQueue
 }
 
@@ -105,8 +104,7 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 		writeQueue:    writeQueue{writerWake: make(chan struct{}, 1), storedCommit: contents.Commit},
 		applyQueue:    applyQueue{applierWake: make(chan struct{}, 1), cachedIndex: getEndPosition(contents.Snapshot, contents.Increments).Index},
 		proposalQueue: proposalQueue{proposals: map[uint64]*proposal{}},
-		linkProber:    linkProber{echoTicks: map[string]uint64{}},
-		linkMonitor:   linkMonitor{links: map[string]*linkState{}},
+		links:         map[string]*linkState{},
 		relayQueue:    relayQueue{relayWake: make(chan struct{}, 1)},
 		verification:  newVerification(contents),
 	}
@@ -268,10 +266,7 @@ func (e *engine) handleTick() {
 	e.retransmitProposals()
 	e.promoteLearners()
 	e.tickSnapshotTransfer()
-	e.tickCommitWatchdog()
-	e.tickLinkProber()
-	e.tickLinkMonitor()
-	e.tickFailureDetector()
+	e.tickHealth()
 	e.tickRaft()
 	e.tickCount++
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"golang.org/x/sys/unix"
 
+	"norvale.example/fabric/internal/controller/consensus/health"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
 	"norvale.example/fabric/internal/testutil"
@@ -41,13 +42,13 @@ func testLeaderThatServedARemovalAwaitsNoEchoFromItself(t *testing.T) {
 	}
 	c.updateEngine(raft.StateLeader, func(e *engine) {
 		clear(e.followers)
-		for range 2 * commitTimeoutTicks {
+		for range 2 * health.ResignationTicks {
 			for _, name := range []string{transporttest.GetName(0), transporttest.GetName(1)} {
 				if name != e.transport.Name() {
-					e.echoTicks[name] = e.tickCount
+					e.links[name].echoTick = e.tickCount
 				}
 			}
-			e.tickLinkProber()
+			e.evaluateHealthWithContact()
 			e.tickCount++
 		}
 		require.Equal(t, raft.StateLeader, e.role)

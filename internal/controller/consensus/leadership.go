@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"norvale.example/fabric/internal/controller/consensus/health"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 )
 
@@ -56,8 +57,7 @@ func (e *engine) setLeader(state *raft.SoftState) {
 		e.transport.Broadcast(transport.KindResignation, nil)
 	}
 	if state.Lead != raft.None && e.leaderID == raft.None && e.state.Term == e.leaderTerm {
-		// The suspicion was wrong.
-		e.detector.recordStall(minSuspicionTicks)
+		e.health.RecordWrongSuspicion()
 	}
 	if state.Lead != e.leaderID && state.Lead != raft.None {
 		e.refreshRead()
@@ -69,7 +69,7 @@ func (e *engine) setLeader(state *raft.SoftState) {
 
 func (e *engine) recordElection() {
 	e.leaderTerm, e.firstLeaderTerm = e.state.Term, cmp.Or(e.firstLeaderTerm, e.state.Term)
-	e.detector.silentTicks = 0 // The former leader's silence is no stall of this one.
+	e.health.RecordElection()
 	e.logger.Info("leader changed", "leader", e.routes[e.leaderID].Name, "term", e.state.Term)
 	e.node.metrics.leaderChangeCount.Inc()
 }
@@ -150,7 +150,7 @@ func (e *engine) selectSuccessor(candidates []Member) uint64 {
 	if len(candidates) == 0 {
 		return raft.None
 	}
-	getRank := func(voter Member) linkRank { return e.getLinkReport(voter.Name).rank }
+	getRank := func(voter Member) health.Rank { return e.getLinkReport(voter.Name).rank }
 	return slices.MaxFunc(candidates, func(a, b Member) int {
 		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(e.getProgress(a.ID).Match, e.getProgress(b.ID).Match),
 			cmp.Compare(e.getFollower(a.ID).activityEndTick, e.getFollower(b.ID).activityEndTick))
@@ -195,7 +195,7 @@ func (e *engine) transferLeadership() {
 // canCompleteTransfer reports whether the successor with id has recently reported working links and no overdue write.
 func (e *engine) canCompleteTransfer(id uint64) bool {
 	report := e.getLinkReport(e.routes[id].Name)
-	return report.rank != rankIsolated && report.receivesLargePackets
+	return report.rank != health.RankIsolated && report.receivesLargePackets
 }
 
 func (e *engine) transferToSuccessor(ctx context.Context, successorID uint64) {

@@ -1,146 +1,92 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"norvale.example/fabric/internal/controller/consensus/health"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 )
 
+// The replicas measure their links for package health (journal/replica-link-faults.md). Each sends padding to every other, and reports
+// its rank and whether the recipient's large packets arrive. The leader also probes whether its bulk streams deliver anything.
+
 const (
+	probeIntervalTicks   = uint64(health.ProbeIntervalTicks)
 	paddingIntervalTicks = 2 * probeIntervalTicks
-	// A direction of a link loses large packets if it has delivered none for linkTimeout.
-	linkTimeout = 1500 * time.Millisecond
-	// rankTimeoutDecayTicks is the interval at which a replica with rankExchanges halves a doubled rankTimeout.
-	rankTimeoutDecayTicks = uint64(30 * time.Second / tickInterval)
 )
 
 // paddingPayload fills a packet of any Ethernet MTU.
 var paddingPayload [10 << 10]byte
 
-// A linkRank says how well a replica could lead. The values are part of the wire format.
-type linkRank uint8
-
-const (
-	// rankIsolated means that its large packets reach no majority.
-	rankIsolated linkRank = iota
-	// rankSends means that they reach a majority, so that it can commit any entry.
-	rankSends
-	// rankExchanges means that this majority can also forward large proposals to it.
-	rankExchanges
-)
-
-// A linkMonitor keeps the leadership at a voter of the highest linkRank. Every replica sends padding to every other, and
-// reports its rank and whether the recipient's large packets arrive. A leader resigns for a voter of a higher rank, and
-// a candidate waits for one. See journal/replica-link-faults.md.
-type linkMonitor struct {
-	// links is keyed by name. It lacks unchecked peers.
-	links map[string]*linkState
-	// outrankedTicks is for how long this leader has had a follower of a higher rank.
-	outrankedTicks int
-	rankTimeout    watchdogTimeout
+// A linkState is what a replica has received from a checked peer.
+type linkState struct {
+	linkReport
+	reportExpiryTick, echoTick uint64
 }
 
-// A linkState is the last report of a peer. On the wire, that is one byte each for rank and receivesLargePackets,
-// and two for lastWriteTicks.
-type linkState struct {
-	rank                 linkRank
+// A linkReport is one byte each for rank and receivesLargePackets on the wire, and two for lastWriteTicks.
+type linkReport struct {
+	rank                 health.Rank
 	receivesLargePackets bool
-	expiryTick           uint64
 	lastWriteTicks       int
 }
 
-// startLinkTests includes the peer with name in the tests of the linkProber and the linkMonitor, unless either end is a relay.
+// startLinkTests has no effect if either end is a relay.
 func (e *engine) startLinkTests(name string) {
 	if e.links[name] == nil && !e.node.config.IsRelay && !e.isRelay(name) {
-		e.links[name], e.echoTicks[name] = &linkState{}, e.tickCount
+		e.links[name] = &linkState{echoTick: e.tickCount}
 	}
 }
 
-func (n *Node) handleLinkReport(from string, payload []byte) {
-	if e := n.engine.Load(); e != nil && len(payload) >= 4 {
+// updateLink runs change if the peer with name is tested.
+func (n *Node) updateLink(name string, change func(*engine, *linkState)) {
+	if e := n.engine.Load(); e != nil {
 		e.update(func() {
-			if link := e.links[from]; link != nil {
-				expiryTick := e.tickCount + uint64(linkTimeout/tickInterval)
-				*link = linkState{linkRank(payload[0]), payload[1] != 0, expiryTick, int(binary.BigEndian.Uint16(payload[2:]))}
+			if link := e.links[name]; link != nil {
+				change(e, link)
 			}
 		})
 	}
 }
 
-// getLinkReport returns the zero value unless the peer with name has reported recently and is still connected.
-func (e *engine) getLinkReport(name string) linkState {
-	if link := e.links[name]; link != nil && e.tickCount < link.expiryTick && e.transport.IsResponsive(name) {
-		return *link
+func (n *Node) handleLinkReport(from string, payload []byte) {
+	if len(payload) >= 4 {
+		n.updateLink(from, func(e *engine, link *linkState) {
+			link.linkReport = linkReport{health.Rank(payload[0]), payload[1] != 0, int(binary.BigEndian.Uint16(payload[2:]))}
+			link.reportExpiryTick = e.tickCount + uint64(health.LinkTimeoutTicks)
+		})
 	}
-	return linkState{}
+}
+
+// getLinkReport returns the zero value unless the peer with name has reported recently and is still connected.
+func (e *engine) getLinkReport(name string) linkReport {
+	if link := e.links[name]; link != nil && e.tickCount < link.reportExpiryTick && e.transport.IsResponsive(name) {
+		return link.linkReport
+	}
+	return linkReport{}
 }
 
 // receivesLargePackets also counts the bulk stream, which can starve the padding on a slow link.
 func (e *engine) receivesLargePackets(name string) bool {
-	return min(time.Since(e.transport.GetPaddingReceiveTime(name)), time.Since(e.transport.GetBulkReceiveTime(name))) < linkTimeout
-}
-
-func (e *engine) getLinkRank() linkRank {
-	voters, sendCount, exchangeCount := e.members.ListVoters(), 0, 0
-	for _, voter := range voters {
-		// A voter that fetches a snapshot receives large packets, although the transfer can starve the padding.
-		isAssumedIntact := voter.ID == e.id || time.Since(e.getFollower(voter.ID).snapshotTime) < linkTimeout
-		if isAssumedIntact || e.getLinkReport(voter.Name).receivesLargePackets {
-			sendCount++
-			if isAssumedIntact || e.receivesLargePackets(voter.Name) {
-				exchangeCount++
-			}
-		}
-	}
-	switch {
-	case 2*exchangeCount > len(voters):
-		return rankExchanges
-	case 2*sendCount > len(voters):
-		return rankSends
-	default:
-		return rankIsolated
-	}
-}
-
-func (e *engine) listBetterLinkedVoters() []Member {
-	rank := e.getLinkRank()
-	return slices.DeleteFunc(e.members.ListVoters(), func(voter Member) bool { return e.getLinkReport(voter.Name).rank <= rank })
-}
-
-func (e *engine) tickLinkMonitor() {
-	if e.tickCount%probeIntervalTicks == 0 {
-		e.sendLinkReports()
-	}
-	if e.tickCount%rankTimeoutDecayTicks == 0 && e.getLinkRank() == rankExchanges {
-		e.rankTimeout.recordDuration(0)
-	}
-	if e.role != raft.StateLeader || !slices.ContainsFunc(e.listBetterLinkedVoters(), func(voter Member) bool { return e.isReplicating(voter.ID) }) {
-		e.outrankedTicks = 0
-		return
-	}
-	// The two ends of a link notice its fault at different times. With linkTimeout, this wait makes up commitTimeoutTicks.
-	if e.outrankedTicks++; e.outrankedTicks > e.rankTimeout.getTicks()-int(linkTimeout/tickInterval) {
-		e.rankTimeout.recordExpiry()
-		e.resignLeadership("its links lose large packets, and another voter has better ones")
-	}
+	return min(countTicksSince(e.transport.GetPaddingReceiveTime(name)), countTicksSince(e.transport.GetBulkReceiveTime(name))) < health.LinkTimeoutTicks
 }
 
 func (e *engine) sendLinkReports() {
-	rank := e.getLinkRank()
+	rank := e.observeVoters().GetRank()
 	for _, member := range e.members.Members {
 		if e.links[member.Name] == nil {
 			continue
 		}
-		if rank == rankIsolated && e.role == raft.StateLeader && e.hasResignedRecently() {
+		if rank == health.RankIsolated && e.role == raft.StateLeader && e.health.HasResignedRecently() {
 			e.transport.LimitSegmentSize(member.Name) // No other voter could win, possibly for lack of this one's last entries.
 		}
 		report := binary.BigEndian.AppendUint16([]byte{byte(rank), 0}, uint16(e.lastWriteTicks))
 		if e.isWriteOverdue(time.Second) {
-			report[0] = byte(rankIsolated) // No replica may resign or wait for one that cannot store a vote.
+			report[0] = byte(health.RankIsolated) // No replica may resign or wait for one that cannot store a vote.
 		}
 		if e.receivesLargePackets(member.Name) {
 			report[1] = 1
@@ -149,5 +95,40 @@ func (e *engine) sendLinkReports() {
 		if e.tickCount%paddingIntervalTicks == 0 {
 			e.transport.SendPadding(member.Name, paddingPayload[:])
 		}
+	}
+}
+
+func (e *engine) sampleBacklogs() {
+	for _, member := range e.members.ListNonRelays() {
+		e.getFollower(member.ID).backlogTime = e.transport.SampleBacklogProgress(member.Name)
+	}
+}
+
+// sendProbes sends empty probes, because a lost large one would delay the small entries behind it.
+func (e *engine) sendProbes() {
+	for _, member := range e.members.Members {
+		if follower := e.getFollower(member.ID); e.links[member.Name] != nil && follower.getIdleDuration() > time.Second {
+			e.transport.SendBulk(member.Name, transport.KindProbe, nil)
+			follower.probeIndex = cmp.Or(follower.probeIndex, e.log.getLastIndex())
+		}
+	}
+}
+
+// handleProbe answers on the priority stream, where no forwarded proposal delays the echo.
+func (n *Node) handleProbe(from string, _ []byte) {
+	n.config.Transport.Send(from, transport.KindProbeEcho, nil)
+}
+
+func (n *Node) handleProbeEcho(from string, _ []byte) {
+	n.updateLink(from, func(e *engine, link *linkState) {
+		member, _ := e.members.FindByName(from)
+		link.echoTick, e.getFollower(member.ID).probeIndex = e.tickCount, 0
+	})
+}
+
+// recordProbeProgress counts the first acknowledgment of index as an echo if a probe waits behind that entry.
+func (e *engine) recordProbeProgress(id, index uint64) {
+	if link := e.links[e.routes[id].Name]; link != nil && index <= e.getFollower(id).probeIndex && index > e.getProgress(id).Match {
+		link.echoTick = e.tickCount
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"norvale.example/fabric/internal/controller/consensus/health"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -59,7 +60,7 @@ func (c *testCluster) proposeLargeCommand(index int) {
 
 // requireLargeCommits waits for the time in which a replica would resign, and then commits through the one at index.
 func (c *testCluster) requireLargeCommits(index int) {
-	c.waitForTicks(index, 2*uint64(commitTimeoutTicks))
+	c.waitForTicks(index, 2*uint64(health.ResignationTicks))
 	c.commitLargeCommands(index)
 }
 
@@ -74,7 +75,7 @@ func (c *testCluster) commitLargeCommands(index int) {
 func (c *testCluster) requireNoResignation(index int) {
 	e := c.getReplica(index).engine.Load()
 	var hasResigned bool
-	e.update(func() { hasResigned = e.campaignBackoffEndTick != 0 })
+	e.update(func() { hasResigned = e.health.HasResignedRecently() })
 	require.False(c.t, hasResigned)
 }
 
@@ -100,7 +101,7 @@ func testLeaderWithACutLinkKeepsFollowerThatSendsNoLargeMessages(t *testing.T) {
 	c.blockTransfers(func(t transfer) bool {
 		return t.isLargeFrom(follower) || (t.sourceIndex != follower && t.destinationIndex != follower)
 	})
-	c.waitForTicks(third, 2*uint64(commitTimeoutTicks))
+	c.waitForTicks(third, 2*uint64(health.ResignationTicks))
 	var current int // A stalled machine can cause an election.
 	testutil.WaitUntil(t, "the faulty follower does not lead", func() bool { current = c.waitForLeader(); return current != follower })
 	c.requireLargeCommits(current)
@@ -121,7 +122,7 @@ func testLostForwardedProposalDeposesNoLeader(t *testing.T) {
 		c.blockTransfers(func(t transfer) bool { return t.isLargeFrom(follower) })
 		defer c.unblockTransfers()
 		c.proposeLargeCommand(follower)
-		c.waitForTicks(leader, 2*uint64(commitTimeoutTicks))
+		c.waitForTicks(leader, 2*uint64(health.ResignationTicks))
 		c.requireNoResignation(leader)
 		if status := c.getReplica(leader).GetStatus(); status.Term != term || status.Role != RoleLeader {
 			return false
@@ -140,7 +141,7 @@ func testPairThatExchangesNoLargeMessagesCommitsSmallOnes(t *testing.T) {
 	c, leader, follower, third := startLinkFaultCluster(t)
 	c.killReplicas(third)
 	c.blockTransfers(func(t transfer) bool { return t.size > maxSmallTransferSize })
-	c.waitForTicks(leader, 2*uint64(commitTimeoutTicks))
+	c.waitForTicks(leader, 2*uint64(health.ResignationTicks))
 	c.commitCommands(follower, 3)
 }
 
@@ -165,10 +166,14 @@ func testEchoBehindAMovingBacklogIsNotOverdue(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	c.updateEngine(raft.StateLeader, func(e *engine) {
 		follower := e.members.Members[slices.IndexFunc(e.members.Members, func(member Member) bool { return member.ID != e.id })]
-		e.echoTicks[follower.Name] = e.tickCount
-		e.tickCount += uint64(commitTimeoutTicks)
+		e.links[follower.Name].echoTick = e.tickCount
+		e.tickCount += uint64(health.ResignationTicks)
 		e.getFollower(follower.ID).backlogTime, e.getFollower(follower.ID).snapshotTime = time.Now().Add(testutil.Timeout), time.Time{}
-		require.LessOrEqual(t, e.countSilentTicks(follower), 0)
+		e.tickCount++
+		for range 2 * health.ResignationTicks {
+			e.evaluateHealthWithContact()
+		}
+		require.Equal(t, raft.StateLeader, e.role)
 	})
 }
 
@@ -182,9 +187,9 @@ func testSuccessorHasTheHighestLinkRank(t *testing.T) {
 		followers := slices.DeleteFunc(e.members.ListVoters(), func(voter Member) bool { return voter.ID == e.id || !e.isReplicating(voter.ID) })
 		for _, expected := range followers {
 			for _, follower := range followers {
-				e.links[follower.Name] = &linkState{rank: rankSends, expiryTick: e.tickCount + 1}
+				e.links[follower.Name] = &linkState{linkReport: linkReport{rank: health.RankSends}, reportExpiryTick: e.tickCount + 1}
 			}
-			e.links[expected.Name].rank = rankExchanges
+			e.links[expected.Name].rank = health.RankExchanges
 			require.True(t, e.selectSuccessor(e.listReplicatingFollowers()) == expected.ID || !e.transport.IsResponsive(expected.Name))
 		}
 	})
@@ -201,7 +206,7 @@ func testLeaderThatResignedVotesForNoLogWithoutItsUncommittedEntry(t *testing.T)
 		term, index, candidateID := e.state.Term, e.log.getLastIndex(), e.id%3+1
 		require.NoError(t, e.raft.Propose(nil))
 		e.dispatchOutput()
-		e.resignLeadership("test")
+		e.resignWithoutEchoes()
 		requestVote := func(lastIndex uint64) (isGranted bool) {
 			e.handleMessage(&raftpb.Message{
 				Type: raftpb.MsgVote.Enum(), From: &candidateID, To: &e.id, Term: new(term + 2), LogTerm: &term, Index: &lastIndex,

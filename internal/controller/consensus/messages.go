@@ -45,7 +45,6 @@ func (e *engine) forgetReplacedPeers(next Membership) {
 		if member.ID != raft.None && next.IsRetired(member.ID) {
 			delete(e.checkedPeers, member.Name)
 			delete(e.divergedPeers, member.Name)
-			delete(e.echoTicks, member.Name)
 			delete(e.links, member.Name)
 			delete(e.peerLogs, member.Name)
 		}
@@ -142,7 +141,7 @@ func (e *engine) handleMessage(message *raftpb.Message) {
 	}
 	e.recordResponse(message)
 	if message.GetFrom() == e.leaderID {
-		e.detector.recordContact()
+		e.health.RecordContact()
 	}
 	if message.GetType() == raftpb.MsgPreVote {
 		e.handlePreVote(message)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/controller/consensus/health"
 	"norvale.example/fabric/internal/controller/consensus/raftstore"
 	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
 	"norvale.example/fabric/internal/platform/durable"
@@ -138,7 +139,7 @@ func TestRemovalNeedsTheStorageCheckOfALeader(t *testing.T) {
 			leader := c.waitForLeader()
 			server, e := (leader+1)%3, c.getReplica(leader).engine.Load()
 			c.suspendWrites((leader + 2) % 3)
-			resign := sync.OnceFunc(func() { e.update(func() { e.resignLeadership("test") }) })
+			resign := sync.OnceFunc(func() { e.update(func() { e.resignWithoutEchoes() }) })
 			lastIndex := e.getLogState().LogEnd.Index
 			c.blockTransfers(func(t transfer) bool {
 				if fault == "resignation" && e.getLogState().LogEnd.Index > lastIndex { // The storage check has appended its entry.
@@ -203,7 +204,7 @@ func testRemovalMustLeaveVotersThatExchangeLargePackets(t *testing.T) {
 	c.blockTransfers(func(t transfer) bool {
 		return t.sourceIndex == follower && t.destinationIndex == third && t.size > 4000
 	})
-	c.waitForTicks(third, uint64(commitTimeoutTicks))
+	c.waitForTicks(third, uint64(health.ResignationTicks))
 	c.requireRejectedRemoval(leader, leader)
 }
 
@@ -240,7 +241,7 @@ func testRemovalIsConfirmedByALaterChangeOnVotersThatHaveAnswered(t *testing.T) 
 	}
 	results := make(chan error, 1)
 	go func() { results <- e.waitUntilMembershipStored(t.Context(), members) }()
-	c.waitForTicks(0, uint64(commitTimeoutTicks))
+	c.waitForTicks(0, uint64(health.ResignationTicks))
 	require.Empty(t, results, "two of four voters are no majority")
 	c.retryRequest("replica 3 is removed", func(ctx context.Context) error {
 		if err := c.getReplica(0).RemoveMember(ctx, transporttest.GetName(3)); !errors.Is(err, ErrUnknownMember) {

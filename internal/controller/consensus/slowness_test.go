@@ -8,21 +8,22 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 
+	"norvale.example/fabric/internal/controller/consensus/health"
 	"norvale.example/fabric/internal/testutil"
 )
 
-// countTicksUntilResignation runs the commit watchdog on an entry that no follower stores, for at most maxCount ticks.
+// countTicksUntilResignation evaluates the leader with an entry that no follower stores, for at most maxCount ticks.
 func (c *testCluster) countTicksUntilResignation(maxCount int, prepare func(*engine)) (count int) {
 	c.updateEngine(raft.StateLeader, func(e *engine) {
-		e.tickCommitWatchdog()
+		e.evaluateHealthWithContact()
 		clear(e.followers)
 		prepare(e)
 		_ = e.raft.Propose(nil)
 		e.dispatchOutput()
 		for ; e.role == raft.StateLeader && count < maxCount; count++ {
-			e.tickCommitWatchdog()
+			e.evaluateHealthWithContact()
 		}
-		require.True(c.t, e.role == raft.StateLeader || e.commitTimeout.getTicks() > commitTimeoutTicks)
+		require.True(c.t, e.role == raft.StateLeader || e.health.GetTimeoutTicks() > health.ResignationTicks)
 	})
 	return count
 }
@@ -33,7 +34,7 @@ func TestLeaderAwaitsTwoWritesToADiskLikeItsOwn(t *testing.T) {
 
 func testLeaderAwaitsTwoWritesToADiskLikeItsOwn(t *testing.T) {
 	c := startCluster(t, 3, Config{})
-	require.Greater(t, c.countTicksUntilResignation(math.MaxInt, func(e *engine) { e.lastWriteTicks = 70 }), commitTimeoutTicks+2*70)
+	require.Greater(t, c.countTicksUntilResignation(math.MaxInt, func(e *engine) { e.lastWriteTicks = 70 }), health.ResignationTicks+2*70)
 }
 
 func TestLeaderAwaitsTheDisksOfAnEchoingMajority(t *testing.T) {
@@ -44,7 +45,7 @@ func testLeaderAwaitsTheDisksOfAnEchoingMajority(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	require.Greater(t, c.countTicksUntilResignation(math.MaxInt, func(e *engine) {
 		follower := e.routes[e.id%3+1]
-		e.getFollower(follower.ID).activityEndTick, e.echoTicks[follower.Name] = e.tickCount+1, e.tickCount
+		e.getFollower(follower.ID).activityEndTick, e.links[follower.Name].echoTick = e.tickCount+1, e.tickCount
 	}), int(writeTimeout/tickInterval))
 }
 
@@ -54,24 +55,10 @@ func TestSnapshotProgressPostponesResignation(t *testing.T) {
 
 func testSnapshotProgressPostponesResignation(t *testing.T) {
 	c := startCluster(t, 3, Config{})
-	const maxCount = 100 * commitTimeoutTicks
+	const maxCount = 100 * health.ResignationTicks
 	require.Equal(t, maxCount, c.countTicksUntilResignation(maxCount, func(e *engine) {
 		*e.getFollower(e.id%3 + 1) = followerState{activityEndTick: e.tickCount + 1, snapshotTime: time.Now().Add(time.Hour)}
 	}))
-}
-
-func TestWatchdogTimeoutShrinksOnlyAfterFastResponses(t *testing.T) {
-	var timeout watchdogTimeout
-	timeout.recordExpiry()
-	timeout.recordExpiry()
-	for range 100 {
-		timeout.recordDuration(commitTimeoutTicks)
-	}
-	require.Equal(t, 4*commitTimeoutTicks, timeout.getTicks())
-	for range 3 {
-		timeout.recordDuration(1)
-	}
-	require.Equal(t, commitTimeoutTicks, timeout.getTicks())
 }
 
 func TestLearnerWithAConstantLagCatchesUp(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 
+	"norvale.example/fabric/internal/controller/consensus/health"
 	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -53,7 +54,7 @@ func TestBestLinkedFollowerWhoseDiskHangsIsNoSuccessor(t *testing.T) {
 func testBestLinkedFollowerWhoseDiskHangsIsNoSuccessor(t *testing.T) {
 	c, leader, hung, intact := startLinkFaultCluster(t)
 	c.blockTransfers(func(t transfer) bool { return t.destinationIndex == intact && t.size > 4000 })
-	c.waitForTicks(intact, uint64(commitTimeoutTicks))
+	c.waitForTicks(intact, uint64(health.ResignationTicks))
 	c.suspendWrites(hung)
 	ctx, cancel := context.WithTimeout(t.Context(), transferTimeout)
 	defer cancel()
@@ -66,18 +67,18 @@ func TestVoterWhoseDiskHangsOutranksNobody(t *testing.T) {
 
 func testVoterWhoseDiskHangsOutranksNobody(t *testing.T) {
 	c, leader, hung, _ := startLinkFaultCluster(t)
-	waitForRank := func(expected linkRank) {
+	waitForRank := func(expected health.Rank) {
 		testutil.WaitUntil(t, "the follower reports the expected rank", func() (isReported bool) {
 			e := c.getReplica(leader).engine.Load()
 			e.update(func() { isReported = e.getLinkReport(transporttest.GetName(hung)).rank == expected })
 			return isReported
 		})
 	}
-	waitForRank(rankExchanges)
+	waitForRank(health.RankExchanges)
 	c.suspendWrites(hung)
 	e := c.getReplica(hung).engine.Load()
 	e.update(func() { e.activeWrite.isRequired, e.ticksSinceWrite, e.lastWriteTicks = true, 0, 0 })
-	waitForRank(rankIsolated)
+	waitForRank(health.RankIsolated)
 	require.NoError(t, e.ctx.Err())
 }
 

@@ -7,11 +7,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"norvale.example/fabric/internal/controller/consensus/health"
 	"norvale.example/fabric/internal/controller/consensus/raftstore"
 )
 
 // writeTimeout bounds the memory of a leader whose disk hangs while its followers keep committing.
-const writeTimeout = 30 * time.Second
+const writeTimeout = time.Duration(health.WriteTimeoutTicks) * tickInterval
 
 var errDiskTimeout = fmt.Errorf("a disk operation took more than %s", writeTimeout)
 

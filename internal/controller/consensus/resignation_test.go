@@ -2,65 +2,15 @@ package consensus
 
 import (
 	"testing"
-	"time"
 
 	metricstest "github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"norvale.example/fabric/internal/controller/consensus/health"
 	"norvale.example/fabric/internal/testutil"
 )
-
-// A detectorDriver runs a failureDetector on a simulated clock.
-type detectorDriver struct {
-	failureDetector
-	now, contactTime time.Time
-}
-
-func (d *detectorDriver) advanceClock(duration time.Duration) (isSuspect bool) {
-	d.now = d.now.Add(duration)
-	return d.recordTick(d.now, d.contactTime)
-}
-
-func (d *detectorDriver) receiveHeartbeats(count int) {
-	for range count {
-		d.contactTime = d.now.Add(time.Millisecond)
-		d.advanceClock(tickInterval)
-	}
-}
-
-// countTicksUntilSuspicion works on a copy of the driver.
-func countTicksUntilSuspicion(d detectorDriver) int {
-	count := 1
-	for !d.advanceClock(tickInterval) {
-		count++
-	}
-	return count + 1
-}
-
-func TestSuspicionTimeoutFollowsRecentStalls(t *testing.T) {
-	d := detectorDriver{now: time.Unix(1, 0)}
-	d.receiveHeartbeats(100)
-	require.Equal(t, minSuspicionTicks, countTicksUntilSuspicion(d))
-
-	for range 3 {
-		require.False(t, d.advanceClock(tickInterval))
-	}
-	d.receiveHeartbeats(1)
-	require.Equal(t, 8, countTicksUntilSuspicion(d), "after a silence of 4 ticks")
-
-	require.False(t, d.advanceClock(time.Minute), "a pause of this process is no failure of the leader")
-	d.receiveHeartbeats(1)
-	require.Equal(t, 8, countTicksUntilSuspicion(d), "after a pause of this process")
-
-	require.False(t, d.advanceClock(minPauseDuration/2))
-	d.receiveHeartbeats(1)
-	require.Equal(t, 2*electionTicks, countTicksUntilSuspicion(d), "after a stall of this process")
-
-	d.receiveHeartbeats(electionTicks * stallDecayTicks)
-	require.Equal(t, minSuspicionTicks, countTicksUntilSuspicion(d))
-}
 
 func TestPreVoteBeforeLeaderLossIsHandledAfterIt(t *testing.T) {
 	testutil.Simulate(t, testPreVoteBeforeLeaderLossIsHandledAfterIt)
@@ -99,7 +49,7 @@ func testWrongSuspicionKeepsTheLeaderAndLengthensTheTimeout(t *testing.T) {
 		require.Equal(t, term, e.state.Term)
 		require.Equal(t, leaderID, e.leaderID)
 		require.Equal(t, changeCount, metricstest.ToFloat64(e.node.metrics.leaderChangeCount))
-		require.GreaterOrEqual(t, e.detector.stallTicks, minSuspicionTicks)
+		require.GreaterOrEqual(t, e.health.GetSuspicionTicks(), 2*health.SuspicionTicks)
 	})
 }
 
@@ -127,8 +77,10 @@ func testLeaderThatHearsFromNoMajorityStepsDown(t *testing.T) {
 		members := e.members
 		defer func() { e.members = members }()
 		e.members.Members = []Member{{Name: e.transport.Name(), Voter: true}, {Name: "silent", Voter: true}}
-		e.detector, e.backoff = failureDetector{silentTicks: minSuspicionTicks - 1}, electionBackoff{}
-		e.tickFailureDetector()
+		e.health, e.backoff = health.State{}, electionBackoff{}
+		for range health.SuspicionTicks {
+			e.tickHealth()
+		}
 		require.Equal(t, raft.StateFollower, e.role)
 	})
 	c.commitCommands(0, 1)
