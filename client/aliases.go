@@ -14,6 +14,8 @@ type (
 	EnrollmentRequest  = apitypes.EnrollmentRequest
 	FenceResult        = apitypes.FenceResult
 	Group              = apitypes.Group
+	Version            = apitypes.Version
+	ResourceChange     = apitypes.ResourceChange
 	HistoryEntry       = apitypes.HistoryEntry
 	Host               = apitypes.Host
 	HostConnections    = apitypes.HostConnections

@@ -61,6 +61,13 @@ func (c *Client) ListHistory(ctx context.Context, options HistoryOptions) ([]His
 	}
 }
 
+// GetVersionChanges returns the history entry of version with its old and new values. tenant is optional, and selects its changes.
+func (c *Client) GetVersionChanges(ctx context.Context, version uint64, tenant string) (Version, error) {
+	r := transport.Request{Path: transport.BuildPath("versions", strconv.FormatUint(version, 10))}
+	r.SetParameter("tenant", tenant)
+	return transport.Call[Version](ctx, c.sender, r)
+}
+
 // GetVersion returns the latest committed version. A watch that starts after it shows only new changes.
 func (c *Client) GetVersion(ctx context.Context) (uint64, error) {
 	r := transport.Request{Path: transport.BuildPath("history")}

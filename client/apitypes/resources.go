@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"time"
 )
 
@@ -181,6 +182,21 @@ type HistoryEntry struct {
 	OperationCount int                `json:"operation_count"`
 	Operations     []OperationSummary `json:"operations" doc:"The first 1000 operations of the transaction."`
 	Tenants        []string           `json:"tenants,omitempty" doc:"Without a tenant filter: every tenant whose history has this entry."`
+}
+
+// A Version is a history entry with the net effect of its transaction.
+type Version struct {
+	HistoryEntry
+	Changes []ResourceChange `json:"changes" doc:"One for each resource that the version created, updated or deleted, and that the token may read."`
+}
+
+// A ResourceChange holds a resource before and after a version, as its GET route returns it but without derived fields.
+type ResourceChange struct {
+	Kind   string          `json:"kind" doc:"Such as port or rule."`
+	Tenant string          `json:"tenant,omitempty" doc:"Absent for a resource of the provider. For a peering, the tenant of a."`
+	Name   string          `json:"name"`
+	Before json.RawMessage `json:"before" doc:"null if the version created the resource."`
+	After  json.RawMessage `json:"after" doc:"null if the version deleted the resource."`
 }
 
 // An OperationSummary identifies an operation and the resource that it wrote.

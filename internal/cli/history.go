@@ -52,28 +52,45 @@ func (i *invocation) getTenantFilter() string {
 
 func (a *application) newHistoryCommand() *cobra.Command {
 	var options client.HistoryOptions
-	command := historyTable.newListCommand(a, "history", "Show who changed what; by default the newest versions",
-		func(i *invocation) ([]client.HistoryEntry, error) {
-			options.Tenant = i.getTenantFilter()
-			if i.flags.Changed("after") {
-				return i.client.ListHistory(i.ctx, options)
-			}
-			if !i.flags.Changed("before") {
-				options.Before = math.MaxInt64
-			} else if options.Before == 0 {
-				return nil, errors.New("invalid --before 0: expected a positive version")
-			}
-			entries, err := i.client.ListHistory(i.ctx, options)
-			slices.Reverse(entries)
-			return entries, err
-		})
+	var showsChanges bool
+	const short = "Show who changed what, by default in the newest versions; or the old and new values of one version"
+	command := a.newCommand("history [VERSION]", short, func(i *invocation) error {
+		if len(i.arguments) > 0 {
+			return i.showVersion(i.arguments[0])
+		}
+		entries, err := i.listHistory(options)
+		if err != nil {
+			return err
+		}
+		if showsChanges {
+			return i.showVersions(entries)
+		}
+		return i.printResult(client.List[client.HistoryEntry]{Items: entries}, func() { historyTable.printRows(i, entries...) })
+	})
 	flags := command.Flags()
 	flags.Uint64Var(&options.After, "after", 0, "show the oldest versions above this `version`")
 	flags.Uint64Var(&options.Before, "before", 0, "show the newest versions below this `version`")
 	flags.IntVar(&options.Limit, "limit", 20, "maximum `number` of versions")
+	flags.BoolVar(&showsChanges, "changes", false, "also show the old and new values of each version")
 	command.MarkFlagsMutuallyExclusive("after", "before")
 	addAllTenantsFlag(command)
 	return command
+}
+
+// listHistory returns the entries in ascending order.
+func (i *invocation) listHistory(options client.HistoryOptions) ([]client.HistoryEntry, error) {
+	options.Tenant = i.getTenantFilter()
+	if i.flags.Changed("after") {
+		return i.client.ListHistory(i.ctx, options)
+	}
+	if !i.flags.Changed("before") {
+		options.Before = math.MaxInt64
+	} else if options.Before == 0 {
+		return nil, errors.New("invalid --before 0: expected a positive version")
+	}
+	entries, err := i.client.ListHistory(i.ctx, options)
+	slices.Reverse(entries)
+	return entries, err
 }
 
 func (a *application) newWatchCommand() *cobra.Command {
@@ -103,9 +120,13 @@ func (a *application) newWatchCommand() *cobra.Command {
 
 func (i *invocation) printWatchEntry(entry client.HistoryEntry) error {
 	if !i.isJSON() {
-		i.printLine("%d  %s  %s  %s", entry.Version, formatCell(entry.Time), entry.Actor, formatOperations(entry))
+		i.printEntryLine(entry)
 	} else if err := json.NewEncoder(i.output).Encode(entry); err != nil {
 		return err
 	}
 	return i.output.Flush()
+}
+
+func (i *invocation) printEntryLine(entry client.HistoryEntry) {
+	i.printLine("%d  %s  %s  %s", entry.Version, formatCell(entry.Time), entry.Actor, formatOperations(entry))
 }

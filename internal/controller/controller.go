@@ -157,6 +157,7 @@ func (c *controller) openReplica() (err error) {
 			Directory: filepath.Join(c.Directory, ConsensusDirectoryName), Seeds: c.settings.Seeds, IsRelay: c.settings.IsRelay,
 			ExpectedVoterCount: c.settings.ExpectedReplicaCount, CompletionIndex: c.settings.CompletionIndex, RequiredPaths: requiredPaths,
 		},
+		HistoryDirectory:    filepath.Join(c.Directory, HistoryDirectoryName),
 		Credentials:         c.credentials,
 		Authority:           c.authority,
 		CertificateLifetime: c.CertificateLifetime,

@@ -24,6 +24,8 @@ const (
 	TokenFileName = "admin-token"
 	// ConsensusDirectoryName holds the Raft log and snapshots. A replica that loses it rejoins by itself.
 	ConsensusDirectoryName = "raft"
+	// HistoryDirectoryName holds the history. A replica that loses it fetches it from the others.
+	HistoryDirectoryName = "history"
 )
 
 // The default TCP ports.

@@ -59,7 +59,11 @@ func (c *controller) GetNetwork(_ context.Context, tenant, name string) (client.
 }
 
 func (c *controller) ListHistory(_ context.Context, options client.HistoryOptions) ([]client.HistoryEntry, error) {
-	entries, _, err := c.state.ListHistory(intent.SystemActor, intent.HistoryQuery{Before: options.Before, Limit: options.Limit})
+	scan, err := c.state.NewHistoryScan(intent.SystemActor, intent.HistoryQuery{Before: options.Before, Limit: options.Limit})
+	if err != nil {
+		return nil, err
+	}
+	entries, _, err := scan.ListEntries(nil)
 	return entries, err
 }
 

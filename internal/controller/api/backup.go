@@ -59,7 +59,7 @@ func (s *server) serveSnapshot(r *request) error {
 	if err != nil {
 		return err
 	}
-	snapshot := s.Replica.CaptureSnapshot()
+	snapshot := s.Replica.CaptureBackup()
 	s.Logger.Info("backup requested", "version", snapshot.Version(), "token", r.actor.Name)
 	node := s.Replica.Consensus()
 	manifest := backup.Manifest{CreatedAt: wallclock.Now(), Members: node.GetMembers(), HighestEpoch: node.GetHighestEpoch()}

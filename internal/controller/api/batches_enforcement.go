@@ -26,7 +26,7 @@ func (s *server) checkVersionAccess(r *request, versions []uint64) (readable []u
 	for chunk := range slices.Chunk(versions, maxAccessChecksPerLock) {
 		s.Replica.ReadLocal(func(state *intent.State) {
 			for _, version := range chunk {
-				if err := state.CheckVersionAccess(r.actor, version); err != nil {
+				if err := state.CheckVersionAccess(r.actor, version, r.storedEntries); err != nil {
 					refusals = append(refusals, status.VersionResult{Version: version, Err: err})
 				} else {
 					readable = append(readable, version)
@@ -81,6 +81,9 @@ func (s *server) streamEnforcement(r *request) error {
 		return err
 	}
 	if err := r.reserveWaitMemory(len(body.Versions)); err != nil {
+		return err
+	}
+	if err := s.loadStoredEntries(r, body.Versions); err != nil {
 		return err
 	}
 	readable, refusals := s.checkVersionAccess(r, body.Versions)

@@ -22,7 +22,10 @@ func (s *server) getEnforcement(r *request) (enforcement client.Enforcement, err
 	if err != nil {
 		return enforcement, err
 	}
-	s.Replica.ReadLocal(func(state *intent.State) { err = state.CheckVersionAccess(r.actor, query.Version) })
+	if err := s.loadStoredEntries(r, []uint64{query.Version}); err != nil {
+		return enforcement, err
+	}
+	s.Replica.ReadLocal(func(state *intent.State) { err = state.CheckVersionAccess(r.actor, query.Version, r.storedEntries) })
 	if err != nil {
 		return enforcement, err
 	}
@@ -125,7 +128,7 @@ func (s *server) waitForVersions(r *request, query status.EnforcementQuery, vers
 	})
 	defer monitor.Stop()
 
-	query.Actor, query.Meter = r.actor, newQueryMeter(r, len(versions))
+	query.Actor, query.StoredEntries, query.Meter = r.actor, r.storedEntries, newQueryMeter(r, len(versions))
 	s.Status.WaitForVersions(ctx, query, versions, func(results []status.VersionResult) {
 		tokenErr, isLocal := s.checkToken(r), s.isAnswerLocal(r)
 		for index := range results {

@@ -11,10 +11,11 @@ import (
 
 // The costs of a handler's work, from BenchmarkRoutes.
 const (
-	costPerRequest      = 30 * time.Microsecond
-	costPerReadResource = 500 * time.Nanosecond
-	costPerHistoryEntry = time.Microsecond
-	costPerVersionQuery = 5 * time.Microsecond
+	costPerRequest       = 30 * time.Microsecond
+	costPerReadResource  = 500 * time.Nanosecond
+	costPerHistoryEntry  = time.Microsecond
+	costPerHistoryLookup = 20 * time.Microsecond
+	costPerVersionQuery  = 5 * time.Microsecond
 	// costPerSession covers a log entry on every replica.
 	costPerSession = time.Millisecond
 	// costPerTrace covers the queries to two switches, which may pass through other replicas.

@@ -7,16 +7,17 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/platform/wallclock"
 )
 
-// A historyCursor reads the history in steps, each of which holds the state lock for a bounded time.
+// A historyCursor reads the history in steps, each of which takes a bounded time.
 type historyCursor struct {
 	server *server
-	// accountName is charged for the scans.
-	accountName *request
-	actor       intent.Actor
-	query       intent.HistoryQuery
+	// request is charged for the scans.
+	request *request
+	actor   intent.Actor
+	query   intent.HistoryQuery
 	// version is the latest version that the token could see at the last step.
 	version uint64
 	// atEnd is true if the last step left nothing to read.
@@ -26,7 +27,7 @@ type historyCursor struct {
 }
 
 func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
-	cursor := &historyCursor{server: s, accountName: r, actor: r.actor, query: intent.HistoryQuery{Tenant: r.getString(tenantParameter)}}
+	cursor := &historyCursor{server: s, request: r, actor: r.actor, query: intent.HistoryQuery{Tenant: r.getString(tenantParameter)}}
 	var afterErr, beforeErr error
 	cursor.query.After, afterErr = r.getVersion(afterVersionParameter)
 	cursor.query.Before, beforeErr = r.getVersion(beforeParameter)
@@ -58,44 +59,33 @@ func (c historyCursor) isAfterEntry() bool {
 	return len(entries) > 0 && entries[0].Version == version
 }
 
-// readEntries checks the token in each step, so a watch shows no version after the token's revocation.
+// readEntries advances the cursor. It checks the token in each step, so a watch shows no version after the token's revocation.
 func (c *historyCursor) readEntries(limit int) (entries []client.HistoryEntry, err error) {
-	c.query.Limit = limit
-	var readFork func()
-	c.server.Replica.ReadLocal(func(state *intent.State) {
-		actor := c.actor
-		if err = state.CheckToken(actor, wallclock.Now()); err != nil {
-			return
+	c.query.Limit, c.query.Work, c.query.NoticeWork = limit, new(intent.Work), new(intent.Work)
+	var scan *intent.HistoryScan
+	var next uint64
+	err = c.server.Replica.ReadHistory(func(state *intent.State) (_ func(history.Stored) error, err error) {
+		if err = state.CheckToken(c.actor, wallclock.Now()); err == nil {
+			scan, err = state.NewHistoryScan(c.actor, c.query)
 		}
-		// A tenant reads a fork, so that decoding its large entries does not delay the applier. An idle watch needs none.
-		if state.GetVisibleVersion(actor) > c.query.After {
-			if fork := state.ForkHistory(actor); fork != nil {
-				readFork = func() { entries, err = c.listEntries(fork, actor) }
-				return
-			}
-		}
-		entries, err = c.listEntries(state, actor)
+		return func(stored history.Stored) (err error) {
+			entries, next, err = scan.ListEntries(stored)
+			return err
+		}, err
 	})
-	if readFork != nil {
-		readFork()
-	}
-	return entries, err
-}
-
-// listEntries advances the cursor.
-func (c *historyCursor) listEntries(state *intent.State, actor intent.Actor) ([]client.HistoryEntry, error) {
-	c.query.Work, c.query.NoticeWork = new(intent.Work), new(intent.Work)
-	entries, next, err := state.ListHistory(actor, c.query)
-	c.accountName.workCost += max(time.Duration(*c.query.Work)-time.Duration(len(entries))*costPerHistoryEntry, 0)
+	c.request.workCost += max(time.Duration(*c.query.Work)-time.Duration(len(entries))*costPerHistoryEntry, 0)
 	c.noticeShare = float64(*c.query.NoticeWork) / float64(max(*c.query.Work, 1))
-	c.version = state.GetVisibleVersion(actor)
+	if err != nil {
+		return nil, err
+	}
+	c.version = scan.GetVisibleVersion()
 	if c.query.Before != 0 {
 		c.query.Before, c.atEnd = next, next == 0
 	} else {
 		c.query.After = max(c.query.After, next)
 		c.atEnd = c.query.After >= c.version
 	}
-	return entries, err
+	return entries, nil
 }
 
 func (s *server) listHistory(r *request) (page client.Page[client.HistoryEntry], err error) {
@@ -129,4 +119,50 @@ func (s *server) listHistory(r *request) (page client.Page[client.HistoryEntry],
 		page.Next = strconv.FormatUint(cmp.Or(cursor.query.Before, page.Items[len(page.Items)-1].Version), 10)
 	}
 	return page, nil
+}
+
+func (s *server) getVersion(r *request) (result client.Version, err error) {
+	// memoryPerValueByte covers the stored values, their decoded form and their JSON.
+	const memoryPerValueByte = 8
+	version, err := parseVersion("version", r.PathValue("version"))
+	if err != nil {
+		return result, err
+	}
+	if err := s.beginWork(r, costPerHistoryLookup); err != nil {
+		return result, err
+	}
+	var read *intent.VersionRead
+	err = s.Replica.ReadHistory(func(state *intent.State) (_ func(history.Stored) error, err error) {
+		read, err = state.NewVersionRead(r.actor, version, r.getString(tenantParameter))
+		return read.Load, err
+	})
+	if err != nil {
+		return result, err
+	}
+	if size := int64(read.StoredSize) * memoryPerValueByte; size > smallBodySize {
+		s.finishWork(r, read.StoredSize)
+		if err := r.reserveMemory(size); err != nil {
+			return result, err
+		}
+		if err := s.beginWork(r, time.Duration(read.GetWork())); err != nil {
+			return result, err
+		}
+	}
+	return read.Format(func(id uint64) (name string) {
+		s.Replica.ReadLocal(func(state *intent.State) { name = state.FindName(id) })
+		return name
+	})
+}
+
+// loadStoredEntries prepares r for questions about the enforcement of versions. If the disk fails, an operator's old version awaits
+// more hosts instead, whereas a tenant's would not be found.
+func (s *server) loadStoredEntries(r *request, versions []uint64) (err error) {
+	r.storedEntries, err = s.Replica.LoadStoredEntries(r.actor, versions)
+	for _, entry := range r.storedEntries {
+		r.workCost += costPerHistoryLookup + time.Duration(entry.StoredSize)*costPerResponseByte
+	}
+	if r.isFromTenant() {
+		return err
+	}
+	return nil
 }

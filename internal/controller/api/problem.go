@@ -10,6 +10,7 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/historystore"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/controller/replica/diagnostics"
@@ -19,13 +20,14 @@ import (
 type problemCode = intent.ErrorCode
 
 const (
-	codeMethodNotAllowed problemCode = "method_not_allowed"
-	codeTooLarge         problemCode = "too_large"
-	codeRateLimited                  = intent.CodeRateLimited
-	codeOverloaded                   = intent.CodeOverloaded
-	codeInternal         problemCode = "internal"
-	codeNoQuorum         problemCode = "no_quorum"
-	codeHostUnreachable  problemCode = "host_unreachable"
+	codeMethodNotAllowed   problemCode = "method_not_allowed"
+	codeTooLarge           problemCode = "too_large"
+	codeRateLimited                    = intent.CodeRateLimited
+	codeOverloaded                     = intent.CodeOverloaded
+	codeInternal           problemCode = "internal"
+	codeNoQuorum           problemCode = "no_quorum"
+	codeHostUnreachable    problemCode = "host_unreachable"
+	codeHistoryUnavailable problemCode = "history_unavailable"
 )
 
 var statusByCode = map[problemCode]int{
@@ -49,6 +51,7 @@ var statusByCode = map[problemCode]int{
 	codeOverloaded:                  http.StatusTooManyRequests,
 	codeInternal:                    http.StatusInternalServerError,
 	codeNoQuorum:                    http.StatusServiceUnavailable,
+	codeHistoryUnavailable:          http.StatusServiceUnavailable,
 	codeHostUnreachable:             http.StatusServiceUnavailable,
 }
 
@@ -59,6 +62,7 @@ var sentinelCodes = []struct {
 	{admission.ErrOverloaded, codeOverloaded},
 	{consensus.ErrUnknownMember, intent.CodeNotFound},
 	{consensus.ErrInvalidMembership, intent.CodeStateConflict},
+	{historystore.ErrUnavailable, codeHistoryUnavailable},
 	{replica.ErrUnknownHost, intent.CodeNotFound},
 	{diagnostics.ErrHostUnreachable, codeHostUnreachable},
 }

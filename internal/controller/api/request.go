@@ -40,6 +40,8 @@ type request struct {
 	memorySize int64
 	// clientWaitDuration is the time spent in waitForClient.
 	clientWaitDuration time.Duration
+	// storedEntries has the old versions that the request asks about.
+	storedEntries intent.StoredEntries
 	// awaitedVersionCount is the argument of reserveWaitMemory.
 	awaitedVersionCount int64
 	// pathTenant is the existing tenant whose resources the handler lists, traces or prepares changes of.

@@ -39,6 +39,11 @@ func (s *server) listPolicyRoutes() []route {
 		parameters: []parameter{waitParameter, dryRunParameter},
 		handler:    newBodyHandler(s.commitTransaction),
 	}, {
+		id: "get_version", method: http.MethodGet, path: "/v1/versions/{version}", roles: readers,
+		summary:    "Get the old and new values of the resources that a version changed",
+		parameters: []parameter{tenantParameter},
+		handler:    newJSONHandler(s.getVersion),
+	}, {
 		id: "get_enforcement", method: http.MethodGet, path: "/v1/versions/{version}/enforcement", roles: readers,
 		consistency: localWithoutQuorum,
 		summary:     "List the switches on which a version is pending",

@@ -27,7 +27,6 @@ const (
 // A watch streams the history to one client.
 type watch struct {
 	*historyCursor
-	request       *request
 	startVersion  uint64
 	lastWriteTime time.Time
 	// idleMemorySize is what the watch holds between its steps.
@@ -51,7 +50,7 @@ func (s *server) watchHistory(r *request) error {
 	} else if !r.memoryPool.EnsureFreeSize(r.getOwnerID(), watchHeadroomSize) {
 		return newMemoryProblem()
 	}
-	w := watch{historyCursor: cursor, request: r, startVersion: cursor.query.After, idleMemorySize: r.memorySize}
+	w := watch{historyCursor: cursor, startVersion: cursor.query.After, idleMemorySize: r.memorySize}
 	lines, err := w.readLines()
 	if err != nil {
 		return err

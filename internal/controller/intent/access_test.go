@@ -53,9 +53,9 @@ func TestTenantSeesNoHostsAndNoOtherTenant(t *testing.T) {
 	requireCode(t, CodeForbidden, err)
 
 	foreign := f.commit(`type: network_delete, tenant: globex, name: web`).Version
-	requireCode(t, CodeNotFound, f.CheckVersionAccess(acme.actor, foreign))
-	require.NoError(t, f.CheckVersionAccess(acme.actor, 1))
-	entries, _, err := f.ListHistory(acme.actor, HistoryQuery{})
+	requireCode(t, CodeNotFound, f.CheckVersionAccess(acme.actor, foreign, nil))
+	require.NoError(t, f.CheckVersionAccess(acme.actor, 1, nil))
+	entries, _, err := f.listHistory(acme.actor, HistoryQuery{})
 	require.NoError(t, err)
 	require.Equal(t, []apitypes.HistoryEntry{{
 		Version: 1, Time: testTime, Actor: "administrator", OperationCount: 2,
@@ -128,7 +128,7 @@ func TestPeeringNeedsConsentOfBothTenants(t *testing.T) {
 
 	version := globex.commit(globexToAcme + "peering_delete").Version
 	require.False(t, f.ArePeered(acmeID, globexID))
-	entries, _, err := f.ListHistory(acme.actor, HistoryQuery{After: version - 1})
+	entries, _, err := f.listHistory(acme.actor, HistoryQuery{After: version - 1})
 	require.NoError(t, err)
 	require.Equal(t, "tenant", entries[0].Actor)
 	require.Equal(t, []apitypes.OperationSummary{{Type: "peering_delete", Tenant: "acme", Name: "acme/web globex/web"}},

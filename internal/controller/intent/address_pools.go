@@ -24,6 +24,9 @@ var fieldCIDR = defineField("cidr", Level4, func(o *apitypes.Operation) bool { r
 var addressPoolKind = &recordKind[AddressPool]{
 	name:  "address_pool",
 	codec: record.AddressPoolCodec,
+	formatValue: func(_ nameResolver, _ Actor, pool *AddressPool) (string, any) {
+		return pool.Name, formatPoolRecord(pool)
+	},
 	identify: func(_ *State, pool *AddressPool) recordIdentity {
 		return recordIdentity{id: pool.ID, version: pool.Version, name: pool.Name}
 	},
@@ -173,13 +176,17 @@ func (s *State) AddressPools(yield func(*AddressPool) bool) {
 // GetAddressPoolByID returns nil if the pool does not exist.
 func (s *State) GetAddressPoolByID(id uint64) *AddressPool { return addressPoolKind.findByID(s, id) }
 
+func formatPoolRecord(pool *AddressPool) apitypes.AddressPool {
+	return apitypes.AddressPool{ID: pool.ID, Version: pool.Version, Name: pool.Name, CIDR: pool.CIDR.String()}
+}
+
 // ListAddressPools returns a page of pools. A tenant may read them without their usage.
 func (s *State) ListAddressPools(actor Actor, page Page) ([]apitypes.AddressPool, string, error) {
 	if err := checkProviderRead(actor); err != nil && !actor.IsTenant() {
 		return nil, "", err
 	}
 	return listPage(&s.getSharedTables().addressPoolsByName, page, nil, func(stored *AddressPool) apitypes.AddressPool {
-		result := apitypes.AddressPool{ID: stored.ID, Version: stored.Version, Name: stored.Name, CIDR: stored.CIDR.String()}
+		result := formatPoolRecord(stored)
 		if !actor.IsTenant() {
 			pool := s.public.findPool(stored.CIDR.Addr())
 			result.Usage = &apitypes.PoolUsage{

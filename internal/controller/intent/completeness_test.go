@@ -30,6 +30,7 @@ type testedKind interface {
 }
 
 func (k *recordKind[R]) checkHooks(t *testing.T) {
+	assert.NotNil(t, k.formatValue, "the history needs formatValue")
 	assert.NotNil(t, k.identify, "identify")
 	assert.Less(t, int(k.codec.Section), maxSectionCount)
 	assert.True(t, k.getTenantTable != nil || k.getSharedTable != nil || k.captureRecords != nil, "a table that holds every record")
@@ -244,7 +245,7 @@ func TestForkCopiesEveryIndexOfItsTenant(t *testing.T) {
 
 // A fork has the zero value in any other field of a State, and a transaction that read one would have another result there.
 func TestTransactionsOfForksCanReadNoNewField(t *testing.T) {
-	require.Equal(t, 33, reflect.TypeFor[State]().NumField(),
+	require.Equal(t, 32, reflect.TypeFor[State]().NumField(),
 		"put an index that a tenant's transaction reads into catalog.go; otherwise update this count")
 }
 

@@ -92,7 +92,7 @@ func TestQueriesOfAVersionDecodeNoOperations(t *testing.T) {
 	acme := f.createTenantActor("acme")
 	countAllocations := func(version uint64) float64 {
 		return testing.AllocsPerRun(10, func() {
-			require.NoError(t, f.CheckVersionAccess(acme.actor, version))
+			require.NoError(t, f.CheckVersionAccess(acme.actor, version, nil))
 			for _, viewer := range []Actor{acme.actor, SystemActor} {
 				requirements, err := f.listVersionRequirements(viewer, version)
 				require.True(t, err == nil && slices.Equal(requirements, []Requirement{{HostID: 1, Version: version}}))

@@ -78,18 +78,6 @@ func (s *State) recordInitialReads(origin *State) {
 		recordRead(reads, origin, readKey{subject: "reserved ids"}, func(s *State) idRange { return s.getReservedIDs(tenant.ID) }))
 }
 
-// ForkHistory returns a State on which only actor's ListHistory may be called, without the lock of s. It returns nil unless
-// actor is a tenant that exists.
-func (s *State) ForkHistory(actor Actor) *State {
-	tenant := s.tenantsByID[actor.TenantID]
-	if tenant == nil {
-		return nil
-	}
-	fork := &State{metadata: s.metadata, history: s.history.CopyForTenant(tenant.ID)}
-	fork.setTenantIndex(&tenantIndex{Tenant: tenant.Tenant})
-	return fork
-}
-
 // findOnlyTenant returns nil if the transaction may write outside one existing tenant.
 func (s *State) findOnlyTenant(command *Command) *tenantIndex {
 	actor, err := s.resolveActor(command.Actor)

@@ -107,9 +107,8 @@ func describeMeaning(t *testing.T, s *State) map[string]any {
 	meaning["tokens"], _, _ = s.ListTokens(SystemActor, Page{})
 	meaning["policy"], _ = s.GetPolicy(SystemActor, "acme")
 	meaning["fence requirements"] = fmt.Sprint(f.readRequirements(s.Version() - 1))
-	changes, err := s.ListRecordChanges(s.Version(), actor.TenantID)
-	require.NoError(t, err)
-	meaning["value versions"] = fmt.Sprint(changes[0].Before.(*Port).Version, changes[0].After.(*Port).Version)
+	before, after := decodeChange[apitypes.Port](t, acme.readChanges(s.Version())[0])
+	meaning["value versions"] = fmt.Sprint(before.Version, after.Version)
 	_, rejection := s.Apply(acme.newCommand("rejected", regroupPort, formatRulePut("conflict", "deny", "protocol: tcp")))
 	meaning["retries"] = fmt.Sprint(f.commitWithKey("level 1", putAllowRule).Version, acme.commitWithKey("accepted", regroupPort).Version,
 		requireCode(t, CodeRuleConflict, rejection))

@@ -13,13 +13,16 @@ import (
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
-// maxHistoryScanCost bounds the time for which one ListHistory call delays Apply to about a millisecond.
+// maxHistoryScanCost bounds the time of one HistoryScan to about a millisecond.
 // Skipping a record costs 1, and so does decoding bytesPerScanCost bytes. Allocating a part costs scanCostPerPart.
 const (
 	maxHistoryScanCost = 50_000
 	bytesPerScanCost   = 3
 	scanCostPerPart    = 15
-	workPerScanCost    = Work(time.Millisecond / maxHistoryScanCost)
+	// These are added for a record from disk.
+	scanCostPerStoredRecord = 100
+	storedBytesPerScanCost  = 16
+	workPerScanCost         = Work(time.Millisecond / maxHistoryScanCost)
 )
 
 // A HistoryQuery selects history entries.
@@ -65,41 +68,77 @@ func (f historyFilter) matches(part *storedpb.HistoryPart) bool {
 	return f.selectsAll() || part.TenantId == f.tenantID || (f.name != nil && part.TenantName == string(f.name))
 }
 
-// ListHistory returns some of the selected entries, and in next the last version that it scanned. The work
-// per call is bounded, so fewer than Limit entries do not mean the end: an ascending query is complete when
-// next is at least Version(), and a descending query when next is 0.
-func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []apitypes.HistoryEntry, next uint64, err error) {
+// A HistoryScan is one step of a query. It does not refer to its State, so it needs no lock.
+type HistoryScan struct {
+	actor                   Actor
+	query                   HistoryQuery
+	filter                  historyFilter
+	memory                  history.History
+	version, visibleVersion uint64
+	createdVersion          uint64 // Of the selected tenant, or 0.
+	formerTenantVersion     uint64 // See findFormerTenantVersion.
+	startError              *Error // Set if query.After does not exist.
+}
+
+// NewHistoryScan authorizes query and captures what it reads from memory.
+func (s *State) NewHistoryScan(actor Actor, query HistoryQuery) (*HistoryScan, error) {
 	filter, rejection := s.resolveHistoryFilter(actor, query)
 	if rejection != nil {
-		return nil, 0, rejection
+		return nil, rejection
 	}
+	after := min(query.After, s.Version())
+	scan := &HistoryScan{
+		actor: actor, query: query, filter: filter, version: s.Version(), visibleVersion: s.GetVisibleVersion(actor),
+		startError: s.checkVersionExists(after),
+	}
+	if tenant := s.GetTenantByID(filter.tenantID); tenant != nil {
+		scan.memory, scan.createdVersion = s.history.CopyForTenant(tenant.ID), tenant.CreatedVersion
+		if filter.name != nil {
+			scan.formerTenantVersion = s.findFormerTenantVersion(filter, after)
+		}
+	} else {
+		scan.memory = s.history.CopyAfter(after)
+	}
+	return scan, nil
+}
+
+// GetVisibleVersion returns State.GetVisibleVersion for the actor of the scan.
+func (s *HistoryScan) GetVisibleVersion() uint64 { return s.visibleVersion }
+
+// ListEntries returns some of the selected entries, and in next the last version that it scanned. The work
+// per call is bounded, so fewer than Limit entries do not mean the end: an ascending query is complete when
+// next is at least the state's version, and a descending query when next is 0. stored may be nil.
+func (s *HistoryScan) ListEntries(stored history.Stored) (entries []apitypes.HistoryEntry, next uint64, err error) {
+	query, filter, view := s.query, s.filter, history.NewView(&s.memory, stored)
 	// An operator who continued from before the tenant's first entry would also get former tenants of that name.
-	needsFirstEntry := query.After == 0 && query.Before == 0 && !actor.IsTenant()
+	needsFirstEntry := query.After == 0 && query.Before == 0 && !s.actor.IsTenant()
+	selection := history.Selection{TenantID: filter.tenantID}
 	end := uint64(0)
 	if query.Before == 0 {
-		end = max(query.After, s.Version())
-		query.After, rejection = s.resolveHistoryStart(filter, min(query.After, s.Version()))
-		if rejection != nil {
+		end = max(query.After, s.version)
+		selection = view.SelectTenants(filter.tenantID, filter.name, query.After)
+		var rejection *Error
+		if query.After, rejection = s.resolveStart(view, selection); rejection != nil {
 			return nil, 0, rejection
 		}
 	}
 	entries = []apitypes.HistoryEntry{}
-	cost, visibleVersion := 0, s.GetVisibleVersion(actor)
+	cost := 0
 	if query.Work != nil {
 		defer func() { *query.Work += Work(cost) * workPerScanCost }()
 	}
-	for record := range s.history.IterateRecords(history.Range{After: query.After, Before: query.Before}, filter.tenantID) {
-		cost++
+	for record := range view.IterateRecords(history.Range{After: query.After, Before: query.Before}, selection) {
+		cost += 1 + getLoadCost(record)
 		if filter.mayMatch(record) {
-			stored := s.history.DecodeRecord(record)
-			decodingCost := len(record.Data)/bytesPerScanCost + len(stored.Parts)*scanCostPerPart
+			decoded := s.memory.DecodeRecord(record)
+			decodingCost := len(record.Data)/bytesPerScanCost + len(decoded.Parts)*scanCostPerPart
 			cost += decodingCost
-			query.addNoticeWork(history.FindPart(stored, filter.tenantID), decodingCost)
-			if entry, matches := formatHistoryEntry(record.Version, stored, actor, filter); matches {
+			query.addNoticeWork(history.FindPart(decoded, filter.tenantID), decodingCost+getLoadCost(record))
+			if entry, matches := formatHistoryEntry(record.Version, decoded, s.actor, filter); matches {
 				entries = append(entries, entry)
 			}
 		}
-		if query.Before == 0 && record.Version >= visibleVersion {
+		if query.Before == 0 && record.Version >= s.visibleVersion {
 			break // Whether more follows must not depend on the records of other tenants.
 		}
 		if (cost >= maxHistoryScanCost && (len(entries) > 0 || !needsFirstEntry)) || (query.Limit > 0 && len(entries) == query.Limit) {
@@ -110,6 +149,14 @@ func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []apitypes
 		return nil, 0, syntax.NewNotFoundError("tenant", "tenant", query.Tenant)
 	}
 	return entries, end, nil
+}
+
+// getLoadCost returns the scan cost of reading record from disk.
+func getLoadCost(record history.Record) int {
+	if record.StoredSize == 0 {
+		return 0
+	}
+	return scanCostPerStoredRecord + record.StoredSize/storedBytesPerScanCost
 }
 
 func (s *State) resolveHistoryFilter(actor Actor, query HistoryQuery) (filter historyFilter, err *Error) {
@@ -130,29 +177,21 @@ func (s *State) resolveHistoryFilter(actor Actor, query HistoryQuery) (filter hi
 	return filter, nil
 }
 
-// resolveHistoryStart returns the version after which an ascending query starts, such that it skips no entry.
-func (s *State) resolveHistoryStart(filter historyFilter, after uint64) (uint64, *Error) {
-	expiredVersion := s.history.GetExpiredVersion()
-	if filter.tenantID != 0 {
-		expiredVersion = s.history.GetTenantExpiredVersion(filter.tenantID)
-		if filter.name != nil {
-			expiredVersion = max(expiredVersion, s.findFormerTenantVersion(filter, after))
-		}
-	}
+// resolveStart returns the version after which an ascending query starts, such that it skips no entry.
+func (s *HistoryScan) resolveStart(view history.View, selection history.Selection) (uint64, *Error) {
+	after := min(s.query.After, s.version)
+	createdAfter := max(s.createdVersion, 1) - 1
 	if after == 0 {
-		if tenant := s.tenantsByID[filter.tenantID]; tenant != nil && tenant.CreatedVersion > expiredVersion {
-			return tenant.CreatedVersion - 1, nil
-		}
-		return expiredVersion, nil
+		return max(createdAfter, view.FindExpiredVersion(selection, createdAfter)), nil
 	}
-	if after < expiredVersion {
+	if expiredVersion := max(view.FindExpiredVersion(selection, after), s.formerTenantVersion); after < expiredVersion {
 		return 0, syntax.NewError(CodeGone, "", "the history after version %d has expired: the oldest retained version is %d",
 			after, expiredVersion+1)
 	}
-	return after, s.checkVersionExists(after)
+	return after, s.startError
 }
 
-// FindFormerTenantVersion returns the last version before the window that may concern a deleted tenant with the name of filter.
+// findFormerTenantVersion returns the last version before the window that may concern a deleted tenant with the name of filter.
 func (s *State) findFormerTenantVersion(filter historyFilter, after uint64) uint64 {
 	hasTenant := func(tenantID uint64) bool { return s.tenantsByID[tenantID] != nil }
 	return s.history.FindFormerTenantVersion(after, hasTenant, func(record history.Record) bool {
@@ -231,7 +270,7 @@ func (s *State) CheckVersionCommitted(version uint64) error {
 
 // CheckVersionAccess returns an error unless actor may ask about version. For a tenant token, the versions
 // outside its tenant's retained history do not exist, except that of the tenant's last change.
-func (s *State) CheckVersionAccess(actor Actor, version uint64) error {
+func (s *State) CheckVersionAccess(actor Actor, version uint64, stored StoredEntries) error {
 	if !actor.IsTenant() {
 		if err := checkProviderRead(actor); err != nil {
 			return err
@@ -244,7 +283,7 @@ func (s *State) CheckVersionAccess(actor Actor, version uint64) error {
 	if tenant := s.GetTenantByID(actor.TenantID); tenant != nil && tenant.Version == version {
 		return nil
 	}
-	if record, exists := s.history.FindRecord(version, actor.TenantID); !exists || !record.HasTenant(actor.TenantID) {
+	if record, exists := s.findScopeRecord(version, actor.TenantID, stored); !exists || !record.HasTenant(actor.TenantID) {
 		return newVersionNotFoundError(version)
 	}
 	return nil

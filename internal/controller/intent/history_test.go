@@ -19,10 +19,19 @@ import (
 	"norvale.example/fabric/internal/testutil"
 )
 
+// listHistory runs one step of query on the history in memory.
+func (s *State) listHistory(actor Actor, query HistoryQuery) ([]apitypes.HistoryEntry, uint64, error) {
+	scan, err := s.NewHistoryScan(actor, query)
+	if err != nil {
+		return nil, 0, err
+	}
+	return scan.ListEntries(nil)
+}
+
 // listWholeHistory repeats query until its end, as the API does.
 func listWholeHistory(s *State, actor Actor, query HistoryQuery) (all []apitypes.HistoryEntry, err error) {
 	for {
-		entries, next, err := s.ListHistory(actor, query)
+		entries, next, err := s.listHistory(actor, query)
 		all = append(all, entries...)
 		switch {
 		case err != nil || next == 0 || (query.Before == 0 && next >= s.Version()):
@@ -56,19 +65,21 @@ func (f *fixture) commitRepeated(transactionCount, repeatCount int, operations .
 	}
 }
 
+// setHistoryLimits limits only the scopes from Level4. Package historystore tests the retention of that level.
 func (s *State) setHistoryLimits(windowSize, archiveSize int) {
 	s.history.SetLimits(windowSize, archiveSize)
+	s.scopeHistory.SetLimits(windowSize, 0)
 }
 
 func TestFloodLeavesHistoryAndEnforcementOfOthersUnchanged(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureAtLevel(t, Level3)
 	acme, globex := f.createTenantActor("acme"), f.createTenantActor("globex")
 	versions := []uint64{acme.commit(regroupPort).Version, f.commit(acmeToGlobex + "peering_create").Version}
 	acme.commit(regroupPort)
 	readAnswers := func() (answers []any) {
 		for _, version := range versions {
 			requirements, err := f.listVersionRequirements(acme.actor, version)
-			answers = append(answers, f.CheckVersionAccess(acme.actor, version), requirements, err, f.readRequirements(version))
+			answers = append(answers, f.CheckVersionAccess(acme.actor, version, nil), requirements, err, f.readRequirements(version))
 		}
 		for _, query := range []HistoryQuery{{Tenant: "acme"}, {Tenant: "acme", After: 1}, {Tenant: "acme", Before: math.MaxUint64}} {
 			answers = append(answers, acme.readHistory(query), f.readHistory(query))
@@ -85,7 +96,7 @@ func TestFloodLeavesHistoryAndEnforcementOfOthersUnchanged(t *testing.T) {
 	require.Equal(t, expected, readAnswers())
 	require.Equal(t, "token_create", f.readHistory(HistoryQuery{Before: 3})[0].Operations[0].Type)
 	for _, actor := range []Actor{globex.actor, f.actor} {
-		_, _, err := f.ListHistory(actor, HistoryQuery{After: 1})
+		_, _, err := f.listHistory(actor, HistoryQuery{After: 1})
 		requireCode(t, CodeGone, err)
 	}
 }
@@ -103,18 +114,18 @@ func TestRepeatedPeeringRequestAddsNothingForItsTarget(t *testing.T) {
 }
 
 func TestUnansweredRequestsDoNotDisplaceRecordsOfTheirTarget(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureAtLevel(t, Level3)
 	f.setHistoryLimits(1<<10, 8<<10)
 	acme, globex := f.createTenantActor("acme"), f.createTenantActor("globex")
 	version := acme.commit(regroupPort).Version
 	acme.commit(regroupPort)
 	globex.commitRepeated(1000, 10, globexToAcme+"peering_request", globexToAcme+"peering_delete")
-	require.NoError(t, f.CheckVersionAccess(acme.actor, version))
+	require.NoError(t, f.CheckVersionAccess(acme.actor, version, nil))
 	require.Equal(t, []uint64{version, version + 1}, listVersions(acme.readHistory(HistoryQuery{After: 1}))[:2])
 }
 
 func TestHistoryListsEveryPeeringRequestOrFails(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureAtLevel(t, Level3)
 	f.setHistoryLimits(1<<10, 8<<10)
 	acme, globex := f.createTenantActor("acme"), f.createTenantActor("globex")
 	version := globex.commit(globexToAcme+"peering_request", globexToAcme+"peering_delete").Version
@@ -163,7 +174,7 @@ func TestHistoryByNameShowsDeletionOrFails(t *testing.T) {
 		f := newFixtureAtLevel(t, level)
 		changed, deleted := f.commit(regroupPort).Version, f.commit(`type: tenant_delete, tenant: acme`).Version
 		require.Equal(t, []uint64{changed, deleted}, listVersions(f.readHistory(HistoryQuery{After: 1, Tenant: "acme"})))
-		_, _, err := f.ListHistory(f.actor, HistoryQuery{After: deleted, Tenant: "acme"})
+		_, _, err := f.listHistory(f.actor, HistoryQuery{After: deleted, Tenant: "acme"})
 		requireCode(t, CodeNotFound, err)
 
 		created := f.commit(`type: tenant_create, tenant: acme`).Version
@@ -173,7 +184,7 @@ func TestHistoryByNameShowsDeletionOrFails(t *testing.T) {
 
 		f.setHistoryLimits(1<<10, 1<<20)
 		f.commitRepeated(40, 1000, `type: tenant_check, tenant: globex`)
-		_, _, err = f.ListHistory(f.actor, HistoryQuery{After: 1, Tenant: "acme"})
+		_, _, err = f.listHistory(f.actor, HistoryQuery{After: 1, Tenant: "acme"})
 		requireCode(t, CodeGone, err)
 	}
 }
@@ -195,31 +206,6 @@ func TestExpiredVersionRequiresEveryHostThatExisted(t *testing.T) {
 	ownRequirements, err := f.listVersionRequirements(acme.actor, 1)
 	require.NoError(t, err)
 	require.Equal(t, []Requirement{{HostID: 1, Version: 1}}, ownRequirements)
-}
-
-func TestHistoryStoresNetOldAndNewValues(t *testing.T) {
-	f := newFixture(t)
-	tenantID := f.createTenantActor("acme").actor.TenantID
-	before := f.findPortRecord("p1")
-	version := f.commit(
-		`type: port_regroup, tenant: acme, name: p1, groups: [db]`,
-		`type: port_create, tenant: acme, port: {name: transient, network: web}`,
-		`type: port_move, tenant: acme, name: p1, host: h2`,
-		`type: port_delete, tenant: acme, name: transient`,
-		`type: network_delete, tenant: globex, name: web`,
-	).Version
-	after := f.findPortRecord("p1")
-	f.commit(`type: port_delete, tenant: acme, name: p1`)
-	f.State = reloadState(t, f.State)
-	for index, expected := range []RecordChange{{"port", tenantID, before, after}, {"port", tenantID, after, nil}} {
-		actual, err := f.ListRecordChanges(version+uint64(index), tenantID)
-		require.NoError(t, err)
-		require.Equal(t, []RecordChange{expected}, actual)
-	}
-	f.valueHistory.SetLimits(1, valueArchiveSize)
-	f.commit(`type: tenant_check, tenant: acme`)
-	_, err := f.ListRecordChanges(version, tenantID)
-	requireCode(t, CodeGone, err)
 }
 
 // withoutPeeringRequests drops the entries that may be only notices of requests, which expire without an error.
@@ -280,20 +266,22 @@ func TestTenantReadsEveryEntryUpToItsVisibleVersion(t *testing.T) {
 	require.Equal(t, after, f.GetTenantByID(acme.actor.TenantID).Version, "the version that preconditions compare")
 }
 
-func TestForkedHistoryKeepsItsEntries(t *testing.T) {
-	f := newFixture(t)
+func TestHistoryScanKeepsItsEntries(t *testing.T) {
+	f := newFixtureAtLevel(t, Level3)
 	f.setHistoryLimits(500, 2000)
 	acme := f.createTenantActor("acme")
 	for range 20 {
 		query := HistoryQuery{Before: math.MaxUint64}
-		fork, expected := f.ForkHistory(acme.actor), acme.readHistory(query)
+		expected := acme.readHistory(query)
+		scan, err := f.NewHistoryScan(acme.actor, query)
+		require.NoError(t, err)
 		var writer sync.WaitGroup
 		writer.Go(func() {
 			for _, operation := range []string{regroupPort, globexToAcme + "peering_request", globexToAcme + "peering_delete"} {
 				f.commit(operation)
 			}
 		})
-		actual, err := listWholeHistory(fork, acme.actor, query)
+		actual, _, err := scan.ListEntries(nil)
 		writer.Wait()
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)

@@ -8,8 +8,9 @@ import (
 )
 
 var hostKind = &recordKind[Host]{
-	name:  "host",
-	codec: record.HostCodec,
+	name:        "host",
+	codec:       record.HostCodec,
+	formatValue: func(_ nameResolver, _ Actor, host *Host) (string, any) { return host.Name, formatHost(host) },
 	identify: func(_ *State, host *Host) recordIdentity {
 		return recordIdentity{id: host.ID, version: host.Version, name: host.Name}
 	},

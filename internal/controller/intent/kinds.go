@@ -38,6 +38,10 @@ type recordKind[R any] struct {
 	getVersionFields func(*R) [2]*uint64
 	// newView makes the records of a tenant readable.
 	newView func(*recordKind[R]) *ResourceView
+	// formatValue returns the name and the API form of an old or new value in the history. It omits what the record does not determine.
+	formatValue func(names nameResolver, viewer Actor, stored *R) (name string, resource any)
+	// listReferences, which is optional, adds the records whose names formatValue needs. They may be deleted before it runs.
+	listReferences func(*nameEncoder, *R)
 	// getLimit returns the field of a quota that limits the tenant's records. It is defaultLimit if it is 0.
 	getLimit     func(*apitypes.Quota) *int
 	defaultLimit int
@@ -97,6 +101,8 @@ type kindDescriptor interface {
 	replaceVersion(value any, previous, next uint64)
 	appendValue(buffer []byte, value any, messages *record.MessageBuffers) []byte
 	decodeValue(encoded []byte) (any, error)
+	addReferences(names *nameEncoder, value any)
+	formatStoredValue(names storedNames, viewer Actor, value any) (name string, resource any)
 	deleteOwned(t *transaction)
 }
 

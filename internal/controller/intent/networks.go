@@ -20,6 +20,9 @@ const (
 var networkKind = &recordKind[Network]{
 	name:  "network",
 	codec: record.NetworkCodec,
+	formatValue: func(_ nameResolver, _ Actor, network *Network) (string, any) {
+		return network.Name, formatNetworkRecord(network)
+	},
 	identify: func(_ *State, network *Network) recordIdentity {
 		return recordIdentity{id: network.ID, version: network.Version, tenantID: network.TenantID, name: network.Name}
 	},

@@ -18,6 +18,9 @@ import (
 var peeringKind = &recordKind[Peering]{
 	name:  "peering",
 	codec: record.PeeringCodec,
+	formatValue: func(_ nameResolver, _ Actor, peering *Peering) (string, any) {
+		return formatPeeringName(peering.A, peering.B), formatPeeringRecord(peering)
+	},
 	identify: func(s *State, peering *Peering) recordIdentity {
 		a, _ := s.findPeeringSides(peering) // It is nil for a peering that a prepared transaction has deleted with its network.
 		return recordIdentity{id: peering.ID, version: peering.Version, tenantID: a.getTenantID(), name: formatPeeringName(peering.A, peering.B)}

@@ -14,6 +14,14 @@ import (
 var portKind = &recordKind[Port]{
 	name:  "port",
 	codec: record.PortCodec,
+	formatValue: func(names nameResolver, viewer Actor, port *Port) (string, any) {
+		return port.Name, formatPortRecord(names, viewer, port)
+	},
+	listReferences: func(names *nameEncoder, port *Port) {
+		names.addNetwork(port.NetworkID)
+		names.addHost(port.HostID)
+		names.addHost(port.MigrationHostID)
+	},
 	identify: func(_ *State, port *Port) recordIdentity {
 		return recordIdentity{id: port.ID, version: port.Version, networkID: port.NetworkID, name: port.Name}
 	},

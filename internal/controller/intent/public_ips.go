@@ -24,6 +24,14 @@ var (
 var publicIPKind = &recordKind[PublicIP]{
 	name:  "public_ip",
 	codec: record.PublicIPCodec,
+	formatValue: func(names nameResolver, _ Actor, p *PublicIP) (string, any) {
+		return p.Name, formatPublicIPRecord(names, p)
+	},
+	listReferences: func(names *nameEncoder, p *PublicIP) {
+		names.addPool(p.PoolID)
+		names.addNetwork(p.NetworkID)
+		names.addPort(p.NetworkID, p.PortID)
+	},
 	identify: func(_ *State, p *PublicIP) recordIdentity {
 		return recordIdentity{id: p.ID, version: p.Version, tenantID: p.TenantID, networkID: p.NetworkID, name: p.Name}
 	},
@@ -317,15 +325,23 @@ func countAttachmentCost(s *State, actor Actor, operation *apitypes.Operation) (
 }
 
 func (s *State) formatPublicIP(_ Actor, publicIP *PublicIP) apitypes.PublicIP {
+	result := formatPublicIPRecord(s, publicIP)
+	if publicIP.IsShared() {
+		result.SharedUsage = s.networksByID[publicIP.NetworkID].blocks.getUsage(publicIP.Address)
+	}
+	return result
+}
+
+func formatPublicIPRecord(names nameResolver, publicIP *PublicIP) apitypes.PublicIP {
 	result := apitypes.PublicIP{
-		ID: publicIP.ID, Version: publicIP.Version, Name: publicIP.Name, Pool: s.GetAddressPoolByID(publicIP.PoolID).Name,
+		ID: publicIP.ID, Version: publicIP.Version, Name: publicIP.Name, Pool: names.getPoolName(publicIP.PoolID),
 		Address: publicIP.Address.String(), Disabled: publicIP.IsDisabled,
 	}
-	switch network := s.networksByID[publicIP.NetworkID]; {
+	switch {
 	case publicIP.IsShared():
-		result.Target, result.SharedUsage = &apitypes.PublicIPTarget{Network: network.Name}, network.blocks.getUsage(publicIP.Address)
+		result.Target = &apitypes.PublicIPTarget{Network: names.getNetworkName(publicIP.NetworkID)}
 	case publicIP.PortID != 0:
-		result.Target = &apitypes.PublicIPTarget{Port: s.FindPort(network.ID, publicIP.PortID).Name}
+		result.Target = &apitypes.PublicIPTarget{Port: names.getPortName(publicIP.NetworkID, publicIP.PortID)}
 	}
 	return result
 }

@@ -22,6 +22,9 @@ import (
 var releasedAddressKind = &recordKind[ReleasedAddress]{
 	name:  "released_address",
 	codec: record.ReleasedAddressCodec,
+	formatValue: func(_ nameResolver, _ Actor, released *ReleasedAddress) (string, any) {
+		return released.Address.String(), map[string]string{"address": released.Address.String()}
+	},
 	identify: func(_ *State, released *ReleasedAddress) recordIdentity {
 		return recordIdentity{id: released.ID, version: released.Version}
 	},

@@ -23,7 +23,7 @@ func TestReadsOfManyVersionsScanTheHistoryOnce(t *testing.T) {
 	var cache NarrowingCache
 	var cachedWork, uncachedWork Work
 	for stored := range f.CaptureScopes(0) {
-		expected, work, err := f.ResolveVersionScope(SystemActor, stored.Version)
+		expected, work, err := f.ResolveVersionScope(SystemActor, stored.Version, nil)
 		require.NoError(t, err)
 		uncachedWork += work
 		actual, work := f.NarrowScope(stored.Scope, &cache)

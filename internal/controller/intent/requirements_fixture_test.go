@@ -1,7 +1,7 @@
 package intent
 
 func (s *State) listVersionRequirements(viewer Actor, version uint64) ([]Requirement, error) {
-	scope, _, err := s.ResolveVersionScope(viewer, version)
+	scope, _, err := s.ResolveVersionScope(viewer, version, nil)
 	return s.ListRequirements(scope), err
 }
 

@@ -51,7 +51,7 @@ func TestMovedRuleDoesNotAwaitChangesAfterTheMove(t *testing.T) {
 
 	// An expired entry may have changed any network.
 	for f.GetWindowStart() < moveVersion-1 {
-		windowSize, _ := f.history.GetSizes()
+		windowSize, _ := f.scopeHistory.GetSizes()
 		f.setHistoryLimits(windowSize-1, 0)
 		f.commit(`type: tenant_check, tenant: globex`)
 	}

@@ -53,8 +53,11 @@ func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration, h
 	for host := range s.Hosts() {
 		s.awaitRestoreOnHost(host.ID)
 	}
+	if s.HasLevel(Level4) { // A restore writes no record.
+		s.valueHistory.AppendToTail(restore.Version, maxTailSize, func(data []byte) []byte { return data })
+	}
 	summaries := []history.Summary{{OperationType: restoreOperationType}}
-	s.history.AppendEntry(&history.Entry{
+	s.appendHistoryEntry(&history.Entry{
 		Version: restore.Version, Time: now, Actor: SystemActor,
 		OperationCount: 1, Summaries: summaries,
 	}, history.NewEntryBuilder(summaries))
@@ -64,8 +67,8 @@ func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration, h
 // restore, exceeded it. Backups that share that commit have the same lead, so the later restore gets the higher version.
 func (s *State) findClockLead() uint64 {
 	restore, _ := s.GetLastRestore()
-	for record := range s.history.AscendWindow(restore.Version) {
-		if commitTime := 1000 * s.history.DecodeRecord(record).UnixMilliseconds; commitTime > 0 && uint64(commitTime) < record.Version {
+	for record := range s.getScopeHistory().AscendWindow(restore.Version) {
+		if commitTime := 1000 * s.getScopeHistory().DecodeRecord(record).UnixMilliseconds; commitTime > 0 && uint64(commitTime) < record.Version {
 			return record.Version - uint64(commitTime)
 		}
 	}

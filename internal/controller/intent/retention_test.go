@@ -53,7 +53,7 @@ func TestHistoryIsPagedInBothDirections(t *testing.T) {
 		{HistoryQuery{Before: math.MaxUint64, Limit: 3}, []uint64{last, last - 1, last - 2}, last - 2},
 		{HistoryQuery{Before: 3}, []uint64{2, 1}, 0},
 	} {
-		entries, next, err := f.ListHistory(f.actor, test.query)
+		entries, next, err := f.listHistory(f.actor, test.query)
 		require.NoError(t, err)
 		var versions []uint64
 		for _, entry := range entries {
@@ -69,7 +69,7 @@ func TestHistoryTruncatesLargeTransactions(t *testing.T) {
 	operations := slices.Repeat(f.newCommand("", regroupPort).Operations, history.MaxSummaryCount+1)
 	_, err := f.Apply(&Command{Actor: SystemActor, Operations: operations})
 	require.NoError(t, err)
-	entries, _, err := f.ListHistory(f.actor, HistoryQuery{After: 1, Tenant: "acme"})
+	entries, _, err := f.listHistory(f.actor, HistoryQuery{After: 1, Tenant: "acme"})
 	require.NoError(t, err)
 	require.Len(t, entries[0].Operations, history.MaxSummaryCount)
 	require.Equal(t, len(operations), entries[0].OperationCount)

@@ -14,6 +14,10 @@ import (
 var ruleKind = &recordKind[Rule]{
 	name:  "rule",
 	codec: record.RuleCodec,
+	formatValue: func(names nameResolver, _ Actor, rule *Rule) (string, any) {
+		return rule.Name, formatRuleRecord(names, rule)
+	},
+	listReferences: func(names *nameEncoder, rule *Rule) { names.addNetwork(rule.NetworkID) },
 	identify: func(_ *State, rule *Rule) recordIdentity {
 		return recordIdentity{id: rule.ID, version: rule.Version, networkID: rule.NetworkID, name: rule.Name}
 	},

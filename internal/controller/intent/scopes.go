@@ -14,11 +14,12 @@ type scopeReader struct {
 	*State
 	readWork Work
 	cache    *NarrowingCache // May be nil.
+	stored   StoredEntries
 }
 
 // ResolveVersionScope returns what must be applied for the part of version that concerns viewer to be enforced. For a tenant token
 // that is its own networks, so that its answer does not depend on the hosts of others. It does not authorize the read.
-func (s *State) ResolveVersionScope(viewer Actor, version uint64) (span.Scope, Work, error) {
+func (s *State) ResolveVersionScope(viewer Actor, version uint64, stored StoredEntries) (span.Scope, Work, error) {
 	if err := s.checkVersionExists(version); err != nil {
 		return span.Scope{}, 0, err
 	}
@@ -26,12 +27,12 @@ func (s *State) ResolveVersionScope(viewer Actor, version uint64) (span.Scope, W
 	if viewer.IsTenant() && s.tenantsByID[viewer.TenantID] != nil {
 		tenantID = viewer.TenantID
 	}
-	reader := scopeReader{State: s}
-	stored, departureVersion := reader.findScope(version, tenantID)
-	if stored == nil {
+	reader := scopeReader{State: s, stored: stored}
+	found, departureVersion := reader.findScope(version, tenantID)
+	if found == nil {
 		return span.Scope{Version: version, IsUnknown: true}, reader.readWork, nil
 	}
-	scope, work := s.NarrowScope(convertScope(stored, version, departureVersion), nil)
+	scope, work := s.NarrowScope(convertScope(found, version, departureVersion), nil)
 	return scope, reader.readWork + work, nil
 }
 
@@ -68,8 +69,8 @@ func convertScope(stored *storedpb.Scope, version, departureVersion uint64) span
 // findScope returns the scope of version for one tenant. With tenantID 0 it returns the whole scope, or nil if that is unknown.
 func (r *scopeReader) findScope(version, tenantID uint64) (scope *storedpb.Scope, departureVersion uint64) {
 	var entry *storedpb.HistoryEntry
-	record, exists := r.history.FindRecord(version, tenantID)
-	if tenantID == 0 && version <= r.GetWindowStart() {
+	record, exists := r.findScopeRecord(version, tenantID, r.stored)
+	if tenantID == 0 && !r.HasLevel(Level4) && version <= r.GetWindowStart() {
 		r.readWork += workPerSkippedRecord * Work(len(r.tenantsByID))
 	}
 	if exists {
@@ -85,7 +86,7 @@ func (r *scopeReader) findScope(version, tenantID uint64) (scope *storedpb.Scope
 		scope = &storedpb.Scope{}
 		r.addEarlierVersions(scope, tenantID, version)
 	case scope == nil || entry.HasPeeringRequestScopes:
-	case tenantID == 0 && entry.IsPartial && version <= r.history.GetExpiredVersion():
+	case tenantID == 0 && entry.IsPartial && version <= r.getScopeHistory().GetExpiredVersion():
 		scope = nil // An expired fragment may have had a peering_delete.
 	default:
 		r.addPeeringDeletions(scope, record, tenantID)
@@ -97,5 +98,5 @@ func (r *scopeReader) findScope(version, tenantID uint64) (scope *storedpb.Scope
 func (r *scopeReader) decodeScopes(record history.Record, tenantID uint64) *storedpb.HistoryEntry {
 	record = record.SelectScopeFields(tenantID)
 	r.readWork += workPerDecodedRecord + workPerHistoryByte*Work(len(record.Data))
-	return r.history.DecodeRecord(record)
+	return r.getScopeHistory().DecodeRecord(record)
 }

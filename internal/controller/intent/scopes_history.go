@@ -26,7 +26,7 @@ func (s *State) GetWindowStart() uint64 {
 
 // getNextWindowVersion returns the lowest version above both after and GetWindowStart, or 0. It skips those that a restore discarded.
 func (s *State) getNextWindowVersion(after uint64) uint64 {
-	for record := range s.history.AscendWindow(after) {
+	for record := range s.getScopeHistory().AscendWindow(after) {
 		return record.Version
 	}
 	return 0
@@ -35,12 +35,12 @@ func (s *State) getNextWindowVersion(after uint64) uint64 {
 // GetCommitTime returns when version was proposed. If its entry has expired, it returns the later time of the first entry after
 // GetWindowStart. The result is zero if it is unknown.
 func (s *State) GetCommitTime(version uint64) time.Time {
-	record, exists := s.history.FindRecord(version, 0)
+	record, exists := s.getScopeHistory().FindRecord(version, 0)
 	if first := s.getNextWindowVersion(version); !exists && first != 0 {
-		record, exists = s.history.FindRecord(first, 0)
+		record, exists = s.getScopeHistory().FindRecord(first, 0)
 	}
 	if exists {
-		return getProposalTime(s.history.DecodeRecord(record))
+		return getProposalTime(s.getScopeHistory().DecodeRecord(record))
 	}
 	return time.Time{}
 }
@@ -86,16 +86,16 @@ func readStoredScope(source *history.History, record history.Record) StoredScope
 
 // ReadLastScope returns the scope of the version that Apply has just committed.
 func (s *State) ReadLastScope() StoredScope {
-	record, exists := s.history.FindRecord(s.Version(), 0)
+	record, exists := s.getScopeHistory().FindRecord(s.Version(), 0)
 	if !exists {
 		return StoredScope{Scope: span.Scope{Version: s.Version()}, IsPartial: true}
 	}
-	return readStoredScope(&s.history, record)
+	return readStoredScope(s.getScopeHistory(), record)
 }
 
 // CaptureScopes returns the scopes of the retained versions above after, in ascending order. The sequence does not read s.
 func (s *State) CaptureScopes(after uint64) iter.Seq[StoredScope] {
-	copied := s.history.CopyAfter(after)
+	copied := s.getScopeHistory().CopyAfter(after)
 	return collection.MapSequence(copied.IterateRecords(history.Range{After: after}, 0), func(record history.Record) StoredScope {
 		return readStoredScope(&copied, record)
 	})
@@ -104,7 +104,7 @@ func (s *State) CaptureScopes(after uint64) iter.Seq[StoredScope] {
 // ListExpiredScopes returns the last version of which the history lacks anything. It also returns, in ascending order, the partial scope
 // of each version up to that one which is still the last change of a network.
 func (s *State) ListExpiredScopes() (expiredVersion uint64, scopes []StoredScope) {
-	expiredVersion, networkIDs := s.history.GetExpiredVersion(), map[uint64][]uint64{}
+	expiredVersion, networkIDs := s.getScopeHistory().GetExpiredVersion(), map[uint64][]uint64{}
 	for last := range s.lastChanges.networks.Scan {
 		if last.version <= expiredVersion {
 			networkIDs[last.version] = append(networkIDs[last.version], last.networkID)

@@ -108,15 +108,15 @@ func (r *scopeReader) narrowEarlierVersions(earlierVersions []span.NetworkVersio
 // findLastChanges sets, and removes from group, each earlier version for which it finds a change. It returns the highest version
 // that it has not ruled out for the others.
 func (r *scopeReader) findLastChanges(group *narrowingGroup, maxWork Work) (unscannedVersion uint64) {
-	expiredVersion := r.history.GetExpiredVersion() // The archive has no queues of a deleted tenant.
+	expiredVersion := r.getScopeHistory().GetExpiredVersion() // The archive has no queues of a deleted tenant.
 	if r.tenantsByID[group.tenantID] != nil {
-		expiredVersion = max(r.history.GetTenantExpiredVersion(group.tenantID), r.history.GetRequestExpiredVersion(group.tenantID))
+		expiredVersion = max(r.getScopeHistory().GetTenantExpiredVersion(group.tenantID), r.getScopeHistory().GetRequestExpiredVersion(group.tenantID))
 	}
 	cachedVersion := r.cache.resolveGroup(group, group.version)
 	if len(group.earlierVersions) == 0 {
 		return 0
 	}
-	for record := range r.history.IterateRecords(history.Range{Before: group.version + 1}, group.tenantID) {
+	for record := range r.getScopeHistory().IterateRecords(history.Range{Before: group.version + 1}, group.tenantID) {
 		if cachedVersion >= max(record.Version, expiredVersion, 1) {
 			cachedVersion = r.cache.resolveGroup(group, cachedVersion)
 		}
@@ -152,7 +152,7 @@ func (r *scopeReader) addPeeringDeletions(scope *storedpb.Scope, record history.
 	}
 	r.readWork += workPerHistoryByte * Work(len(record.Data))
 	scope.NetworkIds = collection.SortUnique(scope.NetworkIds)
-	for _, part := range r.history.DecodeRecord(record).Parts {
+	for _, part := range r.getScopeHistory().DecodeRecord(record).Parts {
 		if part.TenantId == 0 || tenantID != 0 && part.TenantId != tenantID {
 			continue
 		}

@@ -29,7 +29,7 @@ func FuzzDecodeSnapshot(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := DecodeSnapshot(bytes.NewReader(data)); err == nil {
 			require.Equal(t, encodeSnapshot(t, decoded.Snapshot()), encodeSnapshot(t, reloadState(t, decoded).Snapshot()))
-			_, _, _ = decoded.ListHistory(SystemActor, HistoryQuery{})
+			_, _, _ = decoded.listHistory(SystemActor, HistoryQuery{})
 		}
 	})
 }

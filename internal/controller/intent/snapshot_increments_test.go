@@ -36,7 +36,7 @@ func dumpSections(s *State) (dump []any) {
 			dump = append(dump, encodeElements(section.number, section.capture(s)))
 		}
 	}
-	for _, stored := range []*history.History{&s.history, &s.valueHistory} {
+	for _, stored := range []*history.History{&s.history, &s.valueHistory, &s.scopeHistory} {
 		windowSize, archiveSize := stored.GetSizes()
 		dump = append(dump, windowSize, archiveSize, slices.Collect(stored.AscendWindow(0)))
 		for element := range stored.CaptureElements() {

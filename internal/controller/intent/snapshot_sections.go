@@ -33,14 +33,15 @@ var snapshotSections = slices.Concat(
 			snapshotSection{phase: phaseConcurrent, captureChanges: captureDepartureChanges}),
 		defineSection("keyed_results", captureKeyedResults, loadKeyedResult,
 			snapshotSection{phase: phaseConcurrent, captureChanges: captureKeyedResultChanges, beginLoad: reserveKeyedResults}),
-		defineHistorySection("operation_history", func(s *State) *history.History { return &s.history }),
-		defineHistorySection("value_history", func(s *State) *history.History { return &s.valueHistory }),
+		defineHistorySection("operation_history", Level2, func(s *State) *history.History { return &s.history }),
+		defineHistorySection("value_history", Level2, func(s *State) *history.History { return &s.valueHistory }),
 		defineSection("machines", captureMachines, loadMachines, snapshotSection{}),
 		defineSection("version_hashes", captureVersionHashes, loadVersionHashes,
 			snapshotSection{phase: phaseConcurrent, captureChanges: captureNewVersionHashes, finishLoad: func(s *State) { s.hashChain.Trim() }}),
 		defineSection("sessions", captureSessions, loadSession,
 			snapshotSection{phase: phaseConcurrent, captureChanges: captureSessionChanges}),
 		defineSection("reserved_ids", captureReservedIDs, loadReservedIDs, snapshotSection{}),
+		defineHistorySection("scope_history", Level4, func(s *State) *history.History { return &s.scopeHistory }),
 	},
 )
 
@@ -268,9 +269,14 @@ func reserveKeyedResults(s *State, keyCount int) { s.keyedResults.ReserveKeys(ke
 
 func loadKeyedResult(s *State, m *storedpb.KeyedResult) error { return s.keyedResults.LoadResult(m) }
 
-func defineHistorySection(name protoreflect.Name, getHistory func(*State) *history.History) snapshotSection {
+func defineHistorySection(name protoreflect.Name, level int, getHistory func(*State) *history.History) snapshotSection {
 	return defineSection(name,
-		func(s *State) iter.Seq[*storedpb.HistoryElement] { return getHistory(s).CaptureElements() },
+		func(s *State) iter.Seq[*storedpb.HistoryElement] {
+			if !s.HasLevel(level) {
+				return slices.Values([]*storedpb.HistoryElement{})
+			}
+			return getHistory(s).CaptureElements()
+		},
 		func(s *State, element *storedpb.HistoryElement) error { return getHistory(s).LoadElement(element) },
 		snapshotSection{
 			phase:          phaseConcurrent,

@@ -91,7 +91,7 @@ func TestRestoreUsesNewRangesAndRequiresEveryHost(t *testing.T) {
 
 	_, err := f.listVersionRequirements(SystemActor, 2)
 	requireCode(t, CodeGone, err)
-	_, _, err = f.ListHistory(f.actor, HistoryQuery{After: 2})
+	_, _, err = f.listHistory(f.actor, HistoryQuery{After: 2})
 	requireCode(t, CodeGone, err)
 
 	version := f.commit(`type: port_create, tenant: acme, port: {name: p2, network: web}`).Version

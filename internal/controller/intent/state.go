@@ -26,19 +26,9 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
-	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/idempotency"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/span"
-)
-
-// The retention of the history in bytes. A transaction of one operation takes about 100, and its values about 150.
-const (
-	operationWindowSize  = 48 << 20
-	operationArchiveSize = 32 << 20
-	valueWindowSize      = 16 << 20
-	// Values are not archived while no route reads them. journal/history-retention.md has the cost of an archive.
-	valueArchiveSize = 0
 )
 
 // metadata holds the replicated values that are not records.
@@ -63,12 +53,11 @@ type metadata struct {
 
 // A State is the desired state at one version.
 type State struct {
-	shared       *sharedTables // nil in a fork.
-	metadata     metadata
-	spans        span.Set
-	lastChanges  lastChanges
-	history      history.History // Of operations.
-	valueHistory history.History // Of old and new values.
+	shared      *sharedTables // nil in a fork.
+	metadata    metadata
+	spans       span.Set
+	lastChanges lastChanges
+	histories
 	keyedResults idempotency.Store
 	level1Keys   idempotency.Level1Store
 	hashChain    HashChain
@@ -111,8 +100,7 @@ func NewStateAtLevel(featureLevel int) *State {
 		metadata:        metadata{FeatureLevel: featureLevel},
 		spans:           span.NewSet(),
 		lastChanges:     newLastChanges(),
-		history:         history.New(featureLevel < Level2, operationWindowSize, operationArchiveSize),
-		valueHistory:    history.New(featureLevel < Level2, valueWindowSize, valueArchiveSize),
+		histories:       newHistories(featureLevel),
 		keyedResults:    idempotency.NewStore(),
 		level1Keys:      idempotency.NewLevel1Store(nil),
 		sessions:        idempotency.NewSessionStore(),

@@ -13,8 +13,9 @@ import (
 )
 
 var tenantKind = &recordKind[Tenant]{
-	name:  "tenant",
-	codec: record.TenantCodec,
+	name:        "tenant",
+	codec:       record.TenantCodec,
+	formatValue: formatTenantValue,
 	identify: func(_ *State, tenant *Tenant) recordIdentity {
 		return recordIdentity{id: tenant.ID, version: tenant.Version, tenantID: tenant.ID, name: tenant.Name}
 	},

@@ -16,6 +16,10 @@ import (
 var tokenKind = &recordKind[Token]{
 	name:  "token",
 	codec: record.TokenCodec,
+	formatValue: func(names nameResolver, _ Actor, token *Token) (string, any) {
+		return token.Name, formatTokenRecord(names, token)
+	},
+	listReferences: func(names *nameEncoder, token *Token) { names.addTenant(token.TenantID) },
 	identify: func(_ *State, token *Token) recordIdentity {
 		return recordIdentity{id: token.ID, version: token.Version, tenantID: token.TenantID, name: token.Name}
 	},

@@ -122,6 +122,7 @@ type transactionBuffers struct {
 	scope                                                 storedpb.Scope
 	scopeNetworkIDs                                       [2]uint64
 	entry                                                 history.EntryBuilder
+	names                                                 nameEncoder
 	values, encodedValues                                 [256]byte
 }
 
@@ -272,6 +273,7 @@ func (t *transaction) finishWrites() {
 	if t.HasLevel(Level2) {
 		t.encodedValues = record.AppendMessage(t.buffers.encodedValues[:0], t.encodeValues())
 		t.recordHash = t.hashRecords()
+		t.encodedValues = t.appendRecordNames(t.encodedValues)
 		t.buffers.entry = history.EntryBuilder{}
 		t.buffers.entry.AddSummaries(t.summaries)
 	}
@@ -289,6 +291,7 @@ func (t *transaction) publishVersion() *Change {
 	}
 	if t.previousMetadata.FeatureLevel < Level4 && t.HasLevel(Level4) { // The hash covers the time of every earlier version.
 		t.RandomizeIDs(uint64(t.hashChain.GetLastHash()))
+		t.scopeHistory.AdoptWindow(&t.history)
 	}
 	t.metadata.Version = t.version
 	for _, write := range t.writes {
@@ -364,8 +367,6 @@ func (t *transaction) commitHistory(affectedNetworkIDs []uint64) {
 		Scopes: t.commitLastChanges(t.writtenTenantIDs, affectedNetworkIDs), HasPeeringRequestScopes: t.HasLevel(Level3),
 	}
 	t.change.HasEarlierScope = entry.DepartureVersion != 0 || !entry.HasPeeringRequestScopes || len(t.awaitedTenantVersions) > 0
-	if t.HasLevel(Level2) {
-		t.valueHistory.AppendEncoding(t.version, func(data []byte) []byte { return append(data, t.encodedValues...) })
-	}
-	t.history.AppendEntry(&entry, &t.buffers.entry)
+	t.appendValues()
+	t.appendHistoryEntry(&entry, &t.buffers.entry)
 }

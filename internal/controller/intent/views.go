@@ -28,11 +28,26 @@ func (s *State) formatTenant(tenant *tenantIndex) apitypes.Tenant {
 	}
 }
 
+// formatTenantValue has the quota as it was set, and no counts.
+func formatTenantValue(_ nameResolver, _ Actor, tenant *Tenant) (string, any) {
+	return tenant.Name, struct {
+		Name    string         `json:"name"`
+		Quota   apitypes.Quota `json:"quota"`
+		ID      uint64         `json:"id"`
+		Version uint64         `json:"version"`
+	}{tenant.Name, tenant.Quota, tenant.ID, tenant.Version}
+}
+
 func (s *State) formatNetwork(_ Actor, network *networkIndex) apitypes.Network {
+	result := formatNetworkRecord(network.Network)
+	result.EffectiveMTU = int(min(cmp.Or(network.MTU, math.MaxUint16), s.getMinTunnelMTU()))
+	return result
+}
+
+func formatNetworkRecord(network *Network) apitypes.Network {
 	return apitypes.Network{
 		ID: network.ID, Version: network.Version, Name: network.Name, CIDR: network.CIDRs[0].String(),
 		MTU: int(network.MTU), DNSServers: formatAddresses(network.DNSServers),
-		EffectiveMTU: int(min(cmp.Or(network.MTU, math.MaxUint16), s.getMinTunnelMTU())),
 	}
 }
 
@@ -44,24 +59,31 @@ func formatAddresses(addresses []netip.Addr) (texts []string) {
 }
 
 func (s *State) formatPort(viewer Actor, port *Port) apitypes.Port {
+	result := formatPortRecord(s, viewer, port)
+	result.Outside = s.formatPortOutside(port)
+	return result
+}
+
+func formatPortRecord(names nameResolver, viewer Actor, port *Port) apitypes.Port {
 	result := apitypes.Port{
-		ID: port.ID, Version: port.Version, Name: port.Name, Network: s.networksByID[port.NetworkID].Name,
+		ID: port.ID, Version: port.Version, Name: port.Name, Network: names.getNetworkName(port.NetworkID),
 		MAC: net.HardwareAddr(port.MAC[:]).String(), IP: port.Addresses[0].String(),
 		AdditionalIPs: formatAddresses(port.Addresses[1:]), Groups: append([]string{}, port.Groups...), Disabled: port.Disabled,
-		Outside: s.formatPortOutside(port),
 	}
 	if port.Limits != (apitypes.PortLimits{}) {
 		result.Limits = new(port.Limits)
 	}
 	if !viewer.IsTenant() {
-		result.Host, result.MigrationHost = s.getHostName(port.HostID), s.getHostName(port.MigrationHostID)
+		result.Host, result.MigrationHost = names.getHostName(port.HostID), names.getHostName(port.MigrationHostID)
 	}
 	return result
 }
 
-func (s *State) formatRule(_ Actor, rule *Rule) apitypes.Rule {
+func (s *State) formatRule(_ Actor, rule *Rule) apitypes.Rule { return formatRuleRecord(s, rule) }
+
+func formatRuleRecord(names nameResolver, rule *Rule) apitypes.Rule {
 	result := apitypes.Rule{
-		ID: rule.ID, Version: rule.Version, Name: rule.Name, Network: s.networksByID[rule.NetworkID].Name,
+		ID: rule.ID, Version: rule.Version, Name: rule.Name, Network: names.getNetworkName(rule.NetworkID),
 		Direction: apitypes.DirectionIngress, Priority: int(rule.Priority), Action: apitypes.ActionDeny,
 		TargetGroup: rule.TargetGroup, RemoteGroup: rule.RemoteGroup, RemoteNetwork: rule.RemoteNetworkID,
 		Protocol: apitypes.FormatProtocol(rule.Protocol),
@@ -89,19 +111,29 @@ func (s *State) formatRule(_ Actor, rule *Rule) apitypes.Rule {
 
 // formatPeering discloses network B only after its owner has accepted.
 func (s *State) formatPeering(_ Actor, peering *Peering) apitypes.Peering {
-	result := apitypes.Peering{
-		ID: peering.ID, Version: peering.Version, A: peering.A, B: peering.B, State: apitypes.PeeringRequested,
-		AID: peering.AID, ACIDR: s.GetNetworkByID(peering.AID).CIDRs[0].String(),
-	}
+	result := formatPeeringRecord(peering)
+	result.ACIDR = s.GetNetworkByID(peering.AID).CIDRs[0].String()
 	if peering.Active {
-		result.State, result.BID, result.BCIDR = apitypes.PeeringActive, peering.BID, s.GetNetworkByID(peering.BID).CIDRs[0].String()
+		result.BCIDR = s.GetNetworkByID(peering.BID).CIDRs[0].String()
 	}
 	return result
 }
 
-func (s *State) formatToken(token *Token) apitypes.Token {
+func formatPeeringRecord(peering *Peering) apitypes.Peering {
+	result := apitypes.Peering{
+		ID: peering.ID, Version: peering.Version, A: peering.A, B: peering.B, State: apitypes.PeeringRequested, AID: peering.AID,
+	}
+	if peering.Active {
+		result.State, result.BID = apitypes.PeeringActive, peering.BID
+	}
+	return result
+}
+
+func (s *State) formatToken(token *Token) apitypes.Token { return formatTokenRecord(s, token) }
+
+func formatTokenRecord(names nameResolver, token *Token) apitypes.Token {
 	return apitypes.Token{
 		ID: token.ID, Version: token.Version, Name: token.Name, Role: token.Role,
-		Tenant: s.getTokenActor(token).TenantName, Host: token.HostName, ExpiresAt: clampExpiryTime(token.ExpiresAt),
+		Tenant: names.getTenantName(token.TenantID), Host: token.HostName, ExpiresAt: clampExpiryTime(token.ExpiresAt),
 	}
 }

@@ -78,7 +78,7 @@ func getPendingHostName(host client.PendingHost) string { return host.Host }
 // listExpectedHosts reads the state's spans instead of the index. The history must still have version.
 func (f *pendingFixture) listExpectedHosts(version uint64) (names []string) {
 	f.replicas[0].ReadLocal(func(state *intent.State) {
-		scope, _, err := state.ResolveVersionScope(intent.SystemActor, version)
+		scope, _, err := state.ResolveVersionScope(intent.SystemActor, version, nil)
 		require.NoError(f.t, err)
 		for _, requirement := range state.ListRequirements(scope) {
 			if f.replicas[0].Tracker().GetAppliedVersion(requirement.HostID) < requirement.Version {
@@ -152,7 +152,11 @@ func TestPendingListsAgreeWithEnforcement(t *testing.T) {
 	const archiveSeed = 3 // Its versions leave the window before the first restart, and none expires with its tenant.
 	for seed := range uint64(4) {
 		testutil.SimulateSubtest(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
-			f := startPendingFixture(t, nil, map[uint64]uint64{})
+			var initial *intent.State
+			if seed == archiveSeed {
+				initial = intent.NewStateAtLevel(intent.Level3)
+			}
+			f := startPendingFixture(t, initial, map[uint64]uint64{})
 			generator, random := intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 1))
 			for commitCount := 1; commitCount <= 300; {
 				command := intent.Command{Actor: intent.SystemActor, Operations: generator.GenerateTransaction()}
@@ -230,12 +234,27 @@ func testVersionStaysPendingAfterItLeavesTheHistoryWindow(t *testing.T) {
 	}
 }
 
-// advanceWindowTo commits changes without hosts until version has left the history's window.
+// advanceWindowTo commits changes without hosts until the scope of version has left the window.
 func (f *pendingFixture) advanceWindowTo(version uint64) {
-	f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "busy", Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}})
-	filler := slices.Repeat([]client.Operation{newAllowRule("busy", strings.Repeat("a", 253))}, 1000)
+	networks := []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}
+	rule := newAllowRule("busy", strings.Repeat("a", 253))
+	fillers := [][]client.Operation{slices.Repeat([]client.Operation{rule}, 1000)}
+	f.replicas[0].ReadLocal(func(state *intent.State) {
+		if !state.HasLevel(intent.Level4) {
+			return
+		}
+		for index := range 5000 { // The scope of a moved rule's deletion lists every network.
+			networks = append(networks, client.Network{Name: fmt.Sprint("net-", index), CIDR: "10.0.0.0/24"})
+		}
+		move := newAllowRule("busy", rule.Rule.Name)
+		move.Rule.Network = "net-0"
+		fillers = [][]client.Operation{{rule}, {move}, {{Type: client.OperationRuleDelete, Tenant: "busy", Name: rule.Rule.Name}}}
+	})
+	f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "busy", Networks: networks, Quota: &client.Quota{MaxNetworks: len(networks)}})
 	for windowStart := uint64(0); windowStart < version; {
-		f.commit(filler...)
+		for _, filler := range fillers {
+			f.commit(filler...)
+		}
 		f.replicas[0].ReadLocal(func(state *intent.State) { windowStart = state.GetWindowStart() })
 	}
 }
@@ -245,7 +264,7 @@ func TestPendingListHasEveryVersionBeforeTheHistoryWindow(t *testing.T) {
 }
 
 func testPendingListHasEveryVersionBeforeTheHistoryWindow(t *testing.T) {
-	f := startPendingFixture(t, nil, map[uint64]uint64{})
+	f := startPendingFixture(t, intent.NewStateAtLevel(intent.Level3), map[uint64]uint64{})
 	versions := []uint64{f.commit(listTopology()...)}
 	for index := range status.MaxPendingChangeCount + 10 {
 		versions = append(versions, f.commit(newAllowRule("red", fmt.Sprint("rule-", index))))
@@ -261,7 +280,38 @@ func testPendingListHasEveryVersionBeforeTheHistoryWindow(t *testing.T) {
 	f.checkAgreement()
 }
 
-// The archive drops the entries of a tenant when it gets the tenant's deletion.
+func TestTenantKeepsTheEnforcementOfAVersionWhoseScopeHasLeftMemory(t *testing.T) {
+	testutil.Simulate(t, testTenantKeepsTheEnforcementOfAVersionWhoseScopeHasLeftMemory)
+}
+
+func testTenantKeepsTheEnforcementOfAVersionWhoseScopeHasLeftMemory(t *testing.T) {
+	f := startPendingFixture(t, nil, map[uint64]uint64{})
+	replica := f.replicas[0]
+	f.commit(listTopology()...)
+	version := f.commit(newAllowRule("red", "old"))
+	f.commit(newAllowRule("red", "latest"))
+	actor := intent.Actor{Role: client.RoleTenant, TenantName: "red"}
+	readAnswers := func() (answers []any) {
+		stored, err := replica.LoadStoredEntries(actor, []uint64{version})
+		require.NoError(t, err)
+		replica.ReadLocal(func(state *intent.State) {
+			scope, _, err := state.ResolveVersionScope(actor, version, stored)
+			answers = []any{scope, err, state.CheckVersionAccess(actor, version, stored)}
+		})
+		return answers
+	}
+	replica.ReadLocal(func(state *intent.State) {
+		tenant, _ := state.GetTenant(intent.SystemActor, "red")
+		actor.TenantID = tenant.ID
+	})
+	expected := readAnswers()
+	require.Nil(t, expected[2])
+	f.advanceWindowTo(version)
+	time.Sleep(time.Second)
+	f.commit(newAllowRule("blue", "last")) // It frees the versions that are on disk.
+	require.Equal(t, expected, readAnswers())
+}
+
 func TestPendingListHasVersionsWithoutAHistoryEntry(t *testing.T) {
 	testutil.Simulate(t, testPendingListHasVersionsWithoutAHistoryEntry)
 }

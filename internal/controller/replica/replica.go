@@ -24,6 +24,7 @@ import (
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/historystore"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/controller/replica/agreement"
@@ -37,9 +38,11 @@ const handoverTimeout = 2 * time.Second
 // Config configures a Replica.
 type Config struct {
 	// Consensus needs only Directory, Seeds and tuning fields. Open sets the others.
-	Consensus   consensus.Config
-	Credentials *pki.Credentials
-	Authority   *pki.Authority
+	Consensus consensus.Config
+	// HistoryDirectory holds the history from feature level 4. The default is beside Consensus.Directory.
+	HistoryDirectory string
+	Credentials      *pki.Credentials
+	Authority        *pki.Authority
 	// CertificateLifetime is that of renewed host certificates; 0 means pki.DefaultLifetime.
 	CertificateLifetime time.Duration
 	// Network dials the peers. The default is tcp.System.
@@ -63,23 +66,27 @@ type Replica struct {
 	agreement    *agreement.Monitor
 	machines     *machineMonitor
 	preparer     *preparer
+	history      *historystore.Store
 
 	// maxFeatureLevel is the level that the replica reports to the others.
 	maxFeatureLevel       int
 	hasFormerSwitchDialed atomic.Bool
+	// lastEvictedScopeVersion repeats that of the state, for readers without the lock.
+	lastEvictedScopeVersion atomic.Uint64
 	// earlyMachines maps a host id to the intent.Machine that dialed before the state was loaded.
 	earlyMachines sync.Map
 	// quorumReportTime is when HasCompleteReports first had the reports of the leader or of a majority.
 	quorumReportTime   time.Time
 	firstConfirmedTime atomic.Pointer[time.Time]
 
-	mutex          sync.RWMutex
-	state          *intent.State
-	compiler       *compiler.Compiler
-	costs          costMeter
-	publisher      publisher
-	commitProof    []byte        // Of the state's version.
-	versionChanged chan struct{} // Closed and replaced when the version rises.
+	mutex           sync.RWMutex
+	state           *intent.State
+	stateGeneration uint64 // It increases when state is replaced.
+	compiler        *compiler.Compiler
+	costs           costMeter
+	publisher       publisher
+	commitProof     []byte        // Of the state's version.
+	versionChanged  chan struct{} // Closed and replaced when the version rises.
 }
 
 // Open locks the data directory. The replica answers nothing before Run.
@@ -88,6 +95,7 @@ func Open(config Config) (*Replica, error) {
 		config:          config,
 		commitProofs:    newCommitProofCodec(config.Authority),
 		state:           intent.NewState(),
+		stateGeneration: 1,
 		maxFeatureLevel: intent.MaxFeatureLevel,
 		versionChanged:  make(chan struct{}),
 	}
@@ -107,6 +115,7 @@ func Open(config Config) (*Replica, error) {
 	}
 	r.machines = newMachineMonitor(r)
 	r.preparer = newPreparer(r)
+	r.history = r.newHistoryStore()
 	r.reconciler = reconciler.New(reconciler.Config{
 		Source: targetSource{r}, Tracker: r.tracker, Authority: config.Authority,
 		TLS:        config.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert),
@@ -164,6 +173,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	services.Go(func() { r.raiseReplayOnlyState(serviceCtx) })
 	services.Go(func() { r.agreement.Run(serviceCtx) })
 	services.Go(func() { r.machines.run(serviceCtx) })
+	services.Go(func() { r.runHistoryStore(serviceCtx) })
 	return group.Wait()
 }
 
@@ -271,5 +281,6 @@ func (r *Replica) DryRunAtVersion(ctx context.Context, command intent.Command) (
 func (r *Replica) CaptureSnapshot() *intent.Snapshot {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.discardStoredHistory()
 	return r.state.Snapshot()
 }

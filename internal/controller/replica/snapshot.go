@@ -58,6 +58,8 @@ func (m stateMachine) installState(position consensus.Position, state *intent.St
 	}
 	m.costs.resetReplacedTenants(m.state, state)
 	m.state, m.compiler = state, compiled
+	m.stateGeneration++
+	m.discardStoredHistory()
 	m.machines.observeState()
 	// The streams close first, because their acknowledgments could belong to another history.
 	m.reconciler.ResyncAll(errSnapshotInstalled)

@@ -49,6 +49,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 		}
 	}
 	m.machines.observeState()
+	m.discardStoredHistory()
 	if level := m.state.FeatureLevel(); level != previousLevel {
 		m.reconciler.CheckFeatureLevel(level)
 		entry.NeedsSnapshot = true // A later release may be unable to replay the entries of the former level.

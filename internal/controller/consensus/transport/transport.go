@@ -48,6 +48,7 @@ const (
 	KindFloodingTenants
 	probeStream
 	KindLinkReport
+	KindHistory
 )
 
 // Config configures a Transport.

@@ -11,20 +11,22 @@ import (
 )
 
 const (
-	// providerOwner owns the operations without a tenant, and the deletions of tenants.
-	providerOwner = 0
+	// ProviderOwner owns the operations without a tenant, and the deletions of tenants.
+	ProviderOwner = 0
 	// fragmentOverhead is the memory that a queue takes for each fragment.
 	fragmentOverhead = 40
 	// maxCopiedScopeSize bounds the encoded scope that every fragment of an entry repeats.
 	maxCopiedScopeSize = 256
 )
 
-// A tenant's fragments have two owners, so that the peering requests of others cannot displace its own records.
-func getTenantOwner(tenantID uint64) uint64 { return tenantID << 1 }
+// GetTenantOwner returns the owner of a tenant's own fragments.
+func GetTenantOwner(tenantID uint64) uint64 { return tenantID << 1 }
 
-func getRequestOwner(tenantID uint64) uint64 { return tenantID<<1 | 1 }
+// GetRequestOwner returns the owner of the peering requests that a tenant receives, which must not displace its own fragments.
+func GetRequestOwner(tenantID uint64) uint64 { return tenantID<<1 | 1 }
 
-func getOwnerTenantID(owner uint64) uint64 { return owner >> 1 }
+// GetOwnerTenantID is the inverse of GetTenantOwner and GetRequestOwner.
+func GetOwnerTenantID(owner uint64) uint64 { return owner >> 1 }
 
 // A queueHeap implements heap.Interface with the largest queue first. Its order is total, so that queue does not
 // depend on the order of insertions.
@@ -71,32 +73,42 @@ func getPartOwner(part *storedpb.HistoryPart) uint64 {
 	}
 	switch {
 	case part.DeletesTenant:
-		return providerOwner
+		return ProviderOwner
 	case len(part.Summaries) > 0 && !slices.ContainsFunc(part.Summaries, isSolicited):
-		return getRequestOwner(part.TenantId)
+		return GetRequestOwner(part.TenantId)
 	default:
-		return getTenantOwner(part.TenantId)
+		return GetTenantOwner(part.TenantId)
 	}
 }
 
 // IsRequestNotice reports whether part only notifies its tenant of the peering requests of others.
 func IsRequestNotice(part *storedpb.HistoryPart) bool {
-	return getPartOwner(part) == getRequestOwner(part.TenantId)
+	return getPartOwner(part) == GetRequestOwner(part.TenantId)
 }
 
 // addEntry stores one fragment for each owner of a part of entry. It modifies entry.
 func (a *archive) addEntry(version uint64, entry *storedpb.HistoryEntry) {
+	for _, part := range entry.Parts {
+		if part.DeletesTenant {
+			a.deleteOwner(GetTenantOwner(part.TenantId))
+			a.deleteOwner(GetRequestOwner(part.TenantId))
+		}
+	}
+	for owner, encoded := range splitEntry(entry) { // The order of insertions does not matter.
+		a.insertFragment(owner, version, encoded)
+	}
+	a.evictExcess()
+}
+
+// splitEntry returns the encoded fragment of each owner. It modifies entry.
+func splitEntry(entry *storedpb.HistoryEntry) map[uint64][]byte {
 	partsByOwner := map[uint64][]*storedpb.HistoryPart{}
 	for _, part := range entry.Parts {
 		owner := getPartOwner(part)
 		partsByOwner[owner] = append(partsByOwner[owner], part)
-		if part.DeletesTenant {
-			a.deleteOwner(getTenantOwner(part.TenantId))
-			a.deleteOwner(getRequestOwner(part.TenantId))
-		}
 	}
 	// Every fragment of a small entry tells which hosts the whole version awaits. For a large one, the actor's does.
-	wholeScope, actorOwner, isLarge := entry.WholeScope, getTenantOwner(entry.ActorTenantId), false
+	wholeScope, actorOwner, isLarge := entry.WholeScope, GetTenantOwner(entry.ActorTenantId), false
 	if len(partsByOwner) > 1 {
 		wholeScope = GetWholeScope(entry)
 		isLarge = wholeScope.SizeVT() > maxCopiedScopeSize
@@ -105,15 +117,16 @@ func (a *archive) addEntry(version uint64, entry *storedpb.HistoryEntry) {
 	if isLarge && partsByOwner[actorOwner] == nil {
 		partsByOwner[actorOwner] = []*storedpb.HistoryPart{}
 	}
-	for owner, parts := range partsByOwner { // The order of insertions does not matter.
+	fragments := make(map[uint64][]byte, len(partsByOwner))
+	for owner, parts := range partsByOwner {
 		entry.Parts, entry.WholeScope = parts, nil
 		entry.TenantIds = collection.MapSlice(parts, (*storedpb.HistoryPart).GetTenantId)
 		if !isLarge || owner == actorOwner {
 			entry.WholeScope = wholeScope
 		}
-		a.insertFragment(owner, version, record.AppendMessage(nil, entry))
+		fragments[owner] = record.AppendMessage(nil, entry)
 	}
-	a.evictExcess()
+	return fragments
 }
 
 func (a *archive) evictExcess() {
@@ -206,7 +219,7 @@ func (a *archive) selectQueues(tenantID uint64) []*fragmentQueue {
 	if tenantID == 0 {
 		return a.queuesBySize
 	}
-	return []*fragmentQueue{a.queues[getTenantOwner(tenantID)], a.queues[getRequestOwner(tenantID)]}
+	return []*fragmentQueue{a.queues[GetTenantOwner(tenantID)], a.queues[GetRequestOwner(tenantID)]}
 }
 
 func (a *archive) iterateRecords(query Range, tenantID uint64) iter.Seq[Record] {

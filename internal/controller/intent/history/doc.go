@@ -1,4 +1,4 @@
-// Package history stores an encoded entry for each version, within a limit on bytes that tenants share fairly.
+// Package history holds an encoded entry for each version in memory, and reads it together with the entries that have moved to disk.
 //
-// Stored bytes are never overwritten, so a snapshot or a copy reads them without a lock.
+// The bytes of an entry are never overwritten, so a snapshot or a copy reads them without a lock.
 package history

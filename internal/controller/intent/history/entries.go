@@ -53,6 +53,11 @@ func (e *Entry) toMessage(builder *EntryBuilder) *storedpb.HistoryEntry {
 	return message
 }
 
+// AppendEncoding appends the storedpb.HistoryEntry of e to data. builder must have the summaries of e.
+func (e *Entry) AppendEncoding(data []byte, builder *EntryBuilder) []byte {
+	return record.AppendMessage(data, e.toMessage(builder))
+}
+
 // GetMessage returns the entry that b has built so far.
 func (b *EntryBuilder) GetMessage() *storedpb.HistoryEntry { return &b.entry }
 

@@ -6,7 +6,6 @@ import (
 	"sort"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
-	"norvale.example/fabric/internal/controller/intent/record"
 )
 
 const (
@@ -16,8 +15,8 @@ const (
 	format2    = 2
 )
 
-// A History has two tiers. The window holds every entry of the latest versions. An entry that leaves it is split by
-// tenant into the archive, where tenants compete for space on equal terms. Feature level 1 has only the window.
+// A History has two tiers. The window holds every entry of the latest versions. At feature levels 2 and 3, an entry that leaves it
+// is split by tenant into the archive, where tenants compete for space on equal terms. From level 4 it moves to disk (tail.go).
 type History struct {
 	format        uint32 // Of new entries.
 	chunks        []chunk
@@ -55,19 +54,19 @@ func (h *History) GetExpiredVersion() uint64 { return h.archive.expiredVersion }
 
 // GetTenantExpiredVersion returns the last version that has expired for an existing tenant, apart from the requests of others.
 func (h *History) GetTenantExpiredVersion(tenantID uint64) uint64 {
-	return h.archive.getOwnerExpiredVersion(getTenantOwner(tenantID))
+	return h.archive.getOwnerExpiredVersion(GetTenantOwner(tenantID))
 }
 
 // GetRequestExpiredVersion is GetTenantExpiredVersion for the peering requests that others have sent to the tenant.
 func (h *History) GetRequestExpiredVersion(tenantID uint64) uint64 {
-	return h.archive.getOwnerExpiredVersion(getRequestOwner(tenantID))
+	return h.archive.getOwnerExpiredVersion(GetRequestOwner(tenantID))
 }
 
 // CopyForTenant returns a history for reads of one tenant, which later appends to h do not change.
 func (h *History) CopyForTenant(tenantID uint64) History {
 	copied := *h
 	copied.chunks, copied.archive.queues, copied.archive.queuesBySize = slices.Clone(h.chunks), nil, nil
-	for _, owner := range []uint64{getTenantOwner(tenantID), getRequestOwner(tenantID)} {
+	for _, owner := range []uint64{GetTenantOwner(tenantID), GetRequestOwner(tenantID)} {
 		if queue := h.archive.queues[owner]; queue != nil {
 			collection.SetMapValue(&copied.archive.queues, owner, new(*queue))
 		}
@@ -95,7 +94,7 @@ func (h *History) hasWindowAfter(after uint64) bool {
 // matches. Only the window serves such a tenant's entries. The result is exact only if it exceeds after.
 func (h *History) FindFormerTenantVersion(after uint64, hasTenant func(uint64) bool, matches func(Record) bool) (version uint64) {
 	for owner, queue := range h.archive.queues {
-		if hasTenant(getOwnerTenantID(owner)) {
+		if hasTenant(GetOwnerTenantID(owner)) {
 			continue
 		}
 		version = max(version, queue.expiredVersion)
@@ -137,7 +136,7 @@ func (h *History) AppendEntry(entry *Entry, builder *EntryBuilder) {
 	if h.format == format1 {
 		h.appendFormat1Entry(entry)
 	} else {
-		h.AppendEncoding(entry.Version, func(data []byte) []byte { return record.AppendMessage(data, entry.toMessage(builder)) })
+		h.AppendEncoding(entry.Version, func(data []byte) []byte { return entry.AppendEncoding(data, builder) })
 	}
 }
 
@@ -158,15 +157,17 @@ func (h *History) needsNewChunk(format uint32, version uint64) bool {
 	return last.format != format || last.getEndVersion() != version || len(last.data) >= chunkSize-typicalEntryLimit
 }
 
-func (h *History) appendRecord(version uint64, appendEncoding func([]byte) []byte) {
+func (h *History) appendRecord(version uint64, appendEncoding func([]byte) []byte) Record {
 	if h.needsNewChunk(h.format, version) {
 		h.chunks = append(h.chunks, chunk{format: h.format, firstVersion: version, data: make([]byte, 0, chunkSize)})
 	}
 	chunk := &h.chunks[len(h.chunks)-1]
 	offset := len(chunk.data)
+	chunk.data = slices.Grow(chunk.data, max(chunkSize-offset, 0)) // A loaded chunk has no spare capacity.
 	chunk.offsets = append(chunk.offsets, uint32(offset))
 	chunk.data = appendEncoding(chunk.data)
 	h.windowSize += len(chunk.data) - offset + offsetSize
+	return Record{Version: version, format: h.format, Data: chunk.data[offset:]}
 }
 
 func (h *History) archiveOldestEntry() {
@@ -175,7 +176,7 @@ func (h *History) archiveOldestEntry() {
 	if h.archive.maxSize == 0 {
 		h.archive.setDiscardedVersion(record.Version)
 	} else if tenantID := record.getOnlyTenantID(); tenantID != 0 {
-		h.archive.insertFragment(getTenantOwner(tenantID), record.Version, record.Data)
+		h.archive.insertFragment(GetTenantOwner(tenantID), record.Version, record.Data)
 		h.archive.evictExcess()
 	} else {
 		h.archive.addEntry(record.Version, h.DecodeRecord(record))

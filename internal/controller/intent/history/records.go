@@ -25,6 +25,8 @@ type Record struct {
 	Version uint64
 	format  uint32
 	Data    []byte
+	// StoredSize is the number of bytes that were read from disk for the record.
+	StoredSize int
 }
 
 // HasTenant reads only the list of tenant ids, with which both formats start.
@@ -100,6 +102,27 @@ func appendScopeFields(buffer, entry []byte, tenantID uint64) []byte {
 				buffer = protowire.AppendBytes(protowire.AppendTag(buffer, number, wireType), part)
 			}
 		case number == partsFieldNumber || number == timeFieldNumber || number >= departureFieldNumber:
+			buffer = append(buffer, entry[:size]...)
+		}
+		entry = entry[size:]
+	}
+	return buffer
+}
+
+// AppendScopeEntry appends the entry of a record of format 2 without its names and summaries.
+func (r Record) AppendScopeEntry(buffer []byte) []byte {
+	for entry := r.Data; len(entry) > 0; {
+		number, wireType, size := protowire.ConsumeField(entry)
+		switch {
+		case size < 0:
+			return append(buffer, entry...)
+		case number == partsFieldNumber:
+			part, _ := record.FindField(entry[:size], number)
+			part = truncateAfterField(part, scopeFieldNumber)
+			tenantID, scope := truncateAfterField(part, partTenantFieldNumber), part[len(truncateAfterField(part, scopeFieldNumber-1)):]
+			buffer = protowire.AppendVarint(protowire.AppendTag(buffer, number, wireType), uint64(len(tenantID)+len(scope)))
+			buffer = append(append(buffer, tenantID...), scope...)
+		case number <= timeFieldNumber || number >= departureFieldNumber:
 			buffer = append(buffer, entry[:size]...)
 		}
 		entry = entry[size:]

@@ -96,8 +96,10 @@ type HistoryEntry struct {
 	WholeScope *Scope `protobuf:"bytes,10,opt,name=whole_scope,json=wholeScope,proto3" json:"whole_scope,omitempty"`
 	// Set from feature level 3. Otherwise the scopes lack the network of a peering_delete that deleted only a request.
 	HasPeeringRequestScopes bool `protobuf:"varint,11,opt,name=has_peering_request_scopes,json=hasPeeringRequestScopes,proto3" json:"has_peering_request_scopes,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// From feature level 4, in an entry with changes.
+	Names         []*RecordName `protobuf:"bytes,12,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryEntry) Reset() {
@@ -205,6 +207,13 @@ func (x *HistoryEntry) GetHasPeeringRequestScopes() bool {
 		return x.HasPeeringRequestScopes
 	}
 	return false
+}
+
+func (x *HistoryEntry) GetNames() []*RecordName {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 // A HistoryPart is what a version means for one tenant or, with tenant_id 0, for the provider.
@@ -559,11 +568,445 @@ func (x *RecordChange) GetAfter() []byte {
 	return nil
 }
 
+// A RecordName resolves an id in the values of a version, because the record may be deleted later.
+type RecordName struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The tenant whose values refer to the record.
+	TenantId      uint64 `protobuf:"varint,3,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordName) Reset() {
+	*x = RecordName{}
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordName) ProtoMessage() {}
+
+func (x *RecordName) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordName.ProtoReflect.Descriptor instead.
+func (*RecordName) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RecordName) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecordName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RecordName) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+// A StoredFragment is what one version means for one owner (see ArchivedFragment).
+type StoredFragment struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Owner   uint64                 `protobuf:"varint,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// A HistoryEntry with the owner's operations. It may be empty.
+	Entry []byte `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	// A HistoryEntry with the owner's changes. It may be empty.
+	Values []byte `protobuf:"bytes,4,opt,name=values,proto3" json:"values,omitempty"`
+	// The number of fragments of the version. 0 marks the owner's last evicted fragment, which has no content.
+	FragmentCount uint32 `protobuf:"varint,5,opt,name=fragment_count,json=fragmentCount,proto3" json:"fragment_count,omitempty"`
+	// The values of the version had expired before it was stored.
+	LacksValues   bool `protobuf:"varint,6,opt,name=lacks_values,json=lacksValues,proto3" json:"lacks_values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredFragment) Reset() {
+	*x = StoredFragment{}
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredFragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredFragment) ProtoMessage() {}
+
+func (x *StoredFragment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredFragment.ProtoReflect.Descriptor instead.
+func (*StoredFragment) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StoredFragment) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *StoredFragment) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *StoredFragment) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *StoredFragment) GetValues() []byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *StoredFragment) GetFragmentCount() uint32 {
+	if x != nil {
+		return x.FragmentCount
+	}
+	return 0
+}
+
+func (x *StoredFragment) GetLacksValues() bool {
+	if x != nil {
+		return x.LacksValues
+	}
+	return false
+}
+
+// HistoryBounds describes what a store has lost.
+type HistoryBounds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No fragment above this version has been evicted.
+	WindowStart uint64 `protobuf:"varint,1,opt,name=window_start,json=windowStart,proto3" json:"window_start,omitempty"`
+	// The last version of which anything has expired.
+	ExpiredVersion uint64 `protobuf:"varint,2,opt,name=expired_version,json=expiredVersion,proto3" json:"expired_version,omitempty"`
+	// Any owner may lack fragments up to this version.
+	DiscardedVersion uint64 `protobuf:"varint,3,opt,name=discarded_version,json=discardedVersion,proto3" json:"discarded_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *HistoryBounds) Reset() {
+	*x = HistoryBounds{}
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryBounds) ProtoMessage() {}
+
+func (x *HistoryBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryBounds.ProtoReflect.Descriptor instead.
+func (*HistoryBounds) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_history_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HistoryBounds) GetWindowStart() uint64 {
+	if x != nil {
+		return x.WindowStart
+	}
+	return 0
+}
+
+func (x *HistoryBounds) GetExpiredVersion() uint64 {
+	if x != nil {
+		return x.ExpiredVersion
+	}
+	return 0
+}
+
+func (x *HistoryBounds) GetDiscardedVersion() uint64 {
+	if x != nil {
+		return x.DiscardedVersion
+	}
+	return 0
+}
+
+// A HistoryExtent describes one write to a store: the versions above previous_version up to last_version.
+type HistoryExtent struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	PreviousVersion uint64                 `protobuf:"varint,1,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
+	LastVersion     uint64                 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// The version hash of last_version, or 0.
+	Hash uint64 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The bytes of the fragments.
+	Size          int64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	UnixSeconds   int64 `protobuf:"varint,5,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryExtent) Reset() {
+	*x = HistoryExtent{}
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryExtent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryExtent) ProtoMessage() {}
+
+func (x *HistoryExtent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryExtent.ProtoReflect.Descriptor instead.
+func (*HistoryExtent) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_history_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HistoryExtent) GetPreviousVersion() uint64 {
+	if x != nil {
+		return x.PreviousVersion
+	}
+	return 0
+}
+
+func (x *HistoryExtent) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *HistoryExtent) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *HistoryExtent) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *HistoryExtent) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
+}
+
+// A HistoryPageRequest asks another replica for the fragments above after_version, up to until_version.
+type HistoryPageRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AfterVersion uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	UntilVersion uint64                 `protobuf:"varint,2,opt,name=until_version,json=untilVersion,proto3" json:"until_version,omitempty"`
+	// The caller's hash of anchor_version. A replica with another one must not answer.
+	AnchorVersion uint64 `protobuf:"varint,3,opt,name=anchor_version,json=anchorVersion,proto3" json:"anchor_version,omitempty"`
+	AnchorHash    uint64 `protobuf:"fixed64,4,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryPageRequest) Reset() {
+	*x = HistoryPageRequest{}
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryPageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryPageRequest) ProtoMessage() {}
+
+func (x *HistoryPageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryPageRequest.ProtoReflect.Descriptor instead.
+func (*HistoryPageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_history_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HistoryPageRequest) GetAfterVersion() uint64 {
+	if x != nil {
+		return x.AfterVersion
+	}
+	return 0
+}
+
+func (x *HistoryPageRequest) GetUntilVersion() uint64 {
+	if x != nil {
+		return x.UntilVersion
+	}
+	return 0
+}
+
+func (x *HistoryPageRequest) GetAnchorVersion() uint64 {
+	if x != nil {
+		return x.AnchorVersion
+	}
+	return 0
+}
+
+func (x *HistoryPageRequest) GetAnchorHash() uint64 {
+	if x != nil {
+		return x.AnchorHash
+	}
+	return 0
+}
+
+type HistoryPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All retained fragments of the requested versions up to last_version, in key order.
+	Fragments   []*StoredFragment `protobuf:"bytes,1,rep,name=fragments,proto3" json:"fragments,omitempty"`
+	LastVersion uint64            `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	Bounds      *HistoryBounds    `protobuf:"bytes,3,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// The replica lacks a part of the history itself, or keeps none. No other field is set.
+	IsIncomplete  bool `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryPage) Reset() {
+	*x = HistoryPage{}
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryPage) ProtoMessage() {}
+
+func (x *HistoryPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_history_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
+func (*HistoryPage) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_history_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HistoryPage) GetFragments() []*StoredFragment {
+	if x != nil {
+		return x.Fragments
+	}
+	return nil
+}
+
+func (x *HistoryPage) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *HistoryPage) GetBounds() *HistoryBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *HistoryPage) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 var File_internal_controller_intent_storedpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_controller_intent_storedpb_history_proto_rawDesc = "" +
 	"\n" +
-	"1internal/controller/intent/storedpb/history.proto\x12\rfabric.stored\"\xdb\x03\n" +
+	"1internal/controller/intent/storedpb/history.proto\x12\rfabric.stored\"\x8c\x04\n" +
 	"\fHistoryEntry\x12\x1d\n" +
 	"\n" +
 	"tenant_ids\x18\x01 \x03(\x04R\ttenantIds\x120\n" +
@@ -581,7 +1024,8 @@ const file_internal_controller_intent_storedpb_history_proto_rawDesc = "" +
 	"\vwhole_scope\x18\n" +
 	" \x01(\v2\x14.fabric.stored.ScopeR\n" +
 	"wholeScope\x12;\n" +
-	"\x1ahas_peering_request_scopes\x18\v \x01(\bR\x17hasPeeringRequestScopes\"\xed\x02\n" +
+	"\x1ahas_peering_request_scopes\x18\v \x01(\bR\x17hasPeeringRequestScopes\x12/\n" +
+	"\x05names\x18\f \x03(\v2\x19.fabric.stored.RecordNameR\x05names\"\xed\x02\n" +
 	"\vHistoryPart\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1f\n" +
 	"\vtenant_name\x18\x02 \x01(\tR\n" +
@@ -609,7 +1053,40 @@ const file_internal_controller_intent_storedpb_history_proto_rawDesc = "" +
 	"\fRecordChange\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\fR\x06before\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\fR\x05after*l\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\"M\n" +
+	"\n" +
+	"RecordName\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\"\xb8\x01\n" +
+	"\x0eStoredFragment\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\x04R\x05owner\x12\x14\n" +
+	"\x05entry\x18\x03 \x01(\fR\x05entry\x12\x16\n" +
+	"\x06values\x18\x04 \x01(\fR\x06values\x12%\n" +
+	"\x0efragment_count\x18\x05 \x01(\rR\rfragmentCount\x12!\n" +
+	"\flacks_values\x18\x06 \x01(\bR\vlacksValues\"\x88\x01\n" +
+	"\rHistoryBounds\x12!\n" +
+	"\fwindow_start\x18\x01 \x01(\x04R\vwindowStart\x12'\n" +
+	"\x0fexpired_version\x18\x02 \x01(\x04R\x0eexpiredVersion\x12+\n" +
+	"\x11discarded_version\x18\x03 \x01(\x04R\x10discardedVersion\"\xa8\x01\n" +
+	"\rHistoryExtent\x12)\n" +
+	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12!\n" +
+	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x03R\x04size\x12!\n" +
+	"\funix_seconds\x18\x05 \x01(\x03R\vunixSeconds\"\xa6\x01\n" +
+	"\x12HistoryPageRequest\x12#\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12#\n" +
+	"\runtil_version\x18\x02 \x01(\x04R\funtilVersion\x12%\n" +
+	"\x0eanchor_version\x18\x03 \x01(\x04R\ranchorVersion\x12\x1f\n" +
+	"\vanchor_hash\x18\x04 \x01(\x06R\n" +
+	"anchorHash\"\xc8\x01\n" +
+	"\vHistoryPage\x12;\n" +
+	"\tfragments\x18\x01 \x03(\v2\x1d.fabric.stored.StoredFragmentR\tfragments\x12!\n" +
+	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x124\n" +
+	"\x06bounds\x18\x03 \x01(\v2\x1c.fabric.stored.HistoryBoundsR\x06bounds\x12#\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete*l\n" +
 	"\x06Origin\x12\x14\n" +
 	"\x10ORIGIN_OPERATION\x10\x00\x12\x19\n" +
 	"\x15ORIGIN_PEER_OPERATION\x10\x01\x12\x18\n" +
@@ -629,29 +1106,38 @@ func file_internal_controller_intent_storedpb_history_proto_rawDescGZIP() []byte
 }
 
 var file_internal_controller_intent_storedpb_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_intent_storedpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_controller_intent_storedpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_controller_intent_storedpb_history_proto_goTypes = []any{
-	(Origin)(0),              // 0: fabric.stored.Origin
-	(*HistoryEntry)(nil),     // 1: fabric.stored.HistoryEntry
-	(*HistoryPart)(nil),      // 2: fabric.stored.HistoryPart
-	(*OperationSummary)(nil), // 3: fabric.stored.OperationSummary
-	(*Scope)(nil),            // 4: fabric.stored.Scope
-	(*NetworkVersion)(nil),   // 5: fabric.stored.NetworkVersion
-	(*RecordChange)(nil),     // 6: fabric.stored.RecordChange
+	(Origin)(0),                // 0: fabric.stored.Origin
+	(*HistoryEntry)(nil),       // 1: fabric.stored.HistoryEntry
+	(*HistoryPart)(nil),        // 2: fabric.stored.HistoryPart
+	(*OperationSummary)(nil),   // 3: fabric.stored.OperationSummary
+	(*Scope)(nil),              // 4: fabric.stored.Scope
+	(*NetworkVersion)(nil),     // 5: fabric.stored.NetworkVersion
+	(*RecordChange)(nil),       // 6: fabric.stored.RecordChange
+	(*RecordName)(nil),         // 7: fabric.stored.RecordName
+	(*StoredFragment)(nil),     // 8: fabric.stored.StoredFragment
+	(*HistoryBounds)(nil),      // 9: fabric.stored.HistoryBounds
+	(*HistoryExtent)(nil),      // 10: fabric.stored.HistoryExtent
+	(*HistoryPageRequest)(nil), // 11: fabric.stored.HistoryPageRequest
+	(*HistoryPage)(nil),        // 12: fabric.stored.HistoryPage
 }
 var file_internal_controller_intent_storedpb_history_proto_depIdxs = []int32{
-	2, // 0: fabric.stored.HistoryEntry.parts:type_name -> fabric.stored.HistoryPart
-	4, // 1: fabric.stored.HistoryEntry.whole_scope:type_name -> fabric.stored.Scope
-	4, // 2: fabric.stored.HistoryPart.scope:type_name -> fabric.stored.Scope
-	3, // 3: fabric.stored.HistoryPart.summaries:type_name -> fabric.stored.OperationSummary
-	6, // 4: fabric.stored.HistoryPart.changes:type_name -> fabric.stored.RecordChange
-	0, // 5: fabric.stored.OperationSummary.origin:type_name -> fabric.stored.Origin
-	5, // 6: fabric.stored.Scope.earlier_versions:type_name -> fabric.stored.NetworkVersion
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: fabric.stored.HistoryEntry.parts:type_name -> fabric.stored.HistoryPart
+	4,  // 1: fabric.stored.HistoryEntry.whole_scope:type_name -> fabric.stored.Scope
+	7,  // 2: fabric.stored.HistoryEntry.names:type_name -> fabric.stored.RecordName
+	4,  // 3: fabric.stored.HistoryPart.scope:type_name -> fabric.stored.Scope
+	3,  // 4: fabric.stored.HistoryPart.summaries:type_name -> fabric.stored.OperationSummary
+	6,  // 5: fabric.stored.HistoryPart.changes:type_name -> fabric.stored.RecordChange
+	0,  // 6: fabric.stored.OperationSummary.origin:type_name -> fabric.stored.Origin
+	5,  // 7: fabric.stored.Scope.earlier_versions:type_name -> fabric.stored.NetworkVersion
+	8,  // 8: fabric.stored.HistoryPage.fragments:type_name -> fabric.stored.StoredFragment
+	9,  // 9: fabric.stored.HistoryPage.bounds:type_name -> fabric.stored.HistoryBounds
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_history_proto_init() }
@@ -665,7 +1151,7 @@ func file_internal_controller_intent_storedpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_storedpb_history_proto_rawDesc), len(file_internal_controller_intent_storedpb_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,7 @@ type Snapshot struct {
 	AddressPools      []*AddressPool     `protobuf:"bytes,20,rep,name=address_pools,json=addressPools,proto3" json:"address_pools,omitempty"`
 	PublicIps         []*PublicIp        `protobuf:"bytes,21,rep,name=public_ips,json=publicIps,proto3" json:"public_ips,omitempty"`
 	ReleasedAddresses []*ReleasedAddress `protobuf:"bytes,22,rep,name=released_addresses,json=releasedAddresses,proto3" json:"released_addresses,omitempty"`
+	ScopeHistory      []*HistoryElement  `protobuf:"bytes,40,rep,name=scope_history,json=scopeHistory,proto3" json:"scope_history,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -234,6 +235,13 @@ func (x *Snapshot) GetPublicIps() []*PublicIp {
 func (x *Snapshot) GetReleasedAddresses() []*ReleasedAddress {
 	if x != nil {
 		return x.ReleasedAddresses
+	}
+	return nil
+}
+
+func (x *Snapshot) GetScopeHistory() []*HistoryElement {
+	if x != nil {
+		return x.ScopeHistory
 	}
 	return nil
 }
@@ -1625,7 +1633,7 @@ var File_internal_controller_intent_storedpb_records_proto protoreflect.FileDesc
 
 const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
-	"1internal/controller/intent/storedpb/records.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a2internal/controller/intent/storedpb/sessions.proto\x1a2internal/controller/intent/storedpb/snapshot.proto\"\x81\n" +
+	"1internal/controller/intent/storedpb/records.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a2internal/controller/intent/storedpb/sessions.proto\x1a2internal/controller/intent/storedpb/snapshot.proto\"\xc5\n" +
 	"\n" +
 	"\bSnapshot\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.fabric.stored.MetadataR\bmetadata\x12$\n" +
@@ -1653,7 +1661,8 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\raddress_pools\x18\x14 \x03(\v2\x1a.fabric.stored.AddressPoolR\faddressPools\x126\n" +
 	"\n" +
 	"public_ips\x18\x15 \x03(\v2\x17.fabric.stored.PublicIpR\tpublicIps\x12M\n" +
-	"\x12released_addresses\x18\x16 \x03(\v2\x1e.fabric.stored.ReleasedAddressR\x11releasedAddresses\"\xfd\x02\n" +
+	"\x12released_addresses\x18\x16 \x03(\v2\x1e.fabric.stored.ReleasedAddressR\x11releasedAddresses\x12B\n" +
+	"\rscope_history\x18( \x03(\v2\x1d.fabric.stored.HistoryElementR\fscopeHistory\"\xfd\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1861,18 +1870,19 @@ var file_internal_controller_intent_storedpb_records_proto_depIdxs = []int32{
 	9,  // 19: fabric.stored.Snapshot.address_pools:type_name -> fabric.stored.AddressPool
 	10, // 20: fabric.stored.Snapshot.public_ips:type_name -> fabric.stored.PublicIp
 	11, // 21: fabric.stored.Snapshot.released_addresses:type_name -> fabric.stored.ReleasedAddress
-	3,  // 22: fabric.stored.Tenant.limits:type_name -> fabric.stored.QuotaLimit
-	12, // 23: fabric.stored.Network.cidrs:type_name -> fabric.stored.Prefix
-	12, // 24: fabric.stored.Rule.remote_cidr:type_name -> fabric.stored.Prefix
-	13, // 25: fabric.stored.Rule.port_range:type_name -> fabric.stored.PortRange
-	12, // 26: fabric.stored.Rule.peer_cidr:type_name -> fabric.stored.Prefix
-	14, // 27: fabric.stored.Token.expires_at:type_name -> fabric.stored.Time
-	12, // 28: fabric.stored.AddressPool.cidr:type_name -> fabric.stored.Prefix
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	21, // 22: fabric.stored.Snapshot.scope_history:type_name -> fabric.stored.HistoryElement
+	3,  // 23: fabric.stored.Tenant.limits:type_name -> fabric.stored.QuotaLimit
+	12, // 24: fabric.stored.Network.cidrs:type_name -> fabric.stored.Prefix
+	12, // 25: fabric.stored.Rule.remote_cidr:type_name -> fabric.stored.Prefix
+	13, // 26: fabric.stored.Rule.port_range:type_name -> fabric.stored.PortRange
+	12, // 27: fabric.stored.Rule.peer_cidr:type_name -> fabric.stored.Prefix
+	14, // 28: fabric.stored.Token.expires_at:type_name -> fabric.stored.Time
+	12, // 29: fabric.stored.AddressPool.cidr:type_name -> fabric.stored.Prefix
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_records_proto_init() }

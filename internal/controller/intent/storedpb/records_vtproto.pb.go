@@ -50,6 +50,20 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ScopeHistory) > 0 {
+		for iNdEx := len(m.ScopeHistory) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ScopeHistory[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.ReleasedAddresses) > 0 {
 		for iNdEx := len(m.ReleasedAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ReleasedAddresses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1646,6 +1660,12 @@ func (m *Snapshot) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.ScopeHistory) > 0 {
+		for _, e := range m.ScopeHistory {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2954,6 +2974,40 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReleasedAddresses = append(m.ReleasedAddresses, &ReleasedAddress{})
 			if err := m.ReleasedAddresses[len(m.ReleasedAddresses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScopeHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ScopeHistory = append(m.ScopeHistory, &HistoryElement{})
+			if err := m.ScopeHistory[len(m.ScopeHistory)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -27,6 +27,8 @@ type EnforcementQuery struct {
 	Host string
 	// Wait is the longest time to wait for the version to be enforced.
 	Wait time.Duration
+	// StoredEntries is the result of Replica.LoadStoredEntries. Without it, an old version awaits more hosts.
+	StoredEntries intent.StoredEntries
 	// Meter, if set, accounts for the query's cost.
 	Meter QueryMeter
 }
@@ -74,7 +76,7 @@ func resolveQuery(state *intent.State, query EnforcementQuery, logged loggedScop
 		resolved.Scope, work = state.NarrowScope(logged.scope, nil)
 		err = state.CheckVersionCommitted(query.Version)
 	default:
-		resolved.Scope, work, err = state.ResolveVersionScope(actor, query.Version)
+		resolved.Scope, work, err = state.ResolveVersionScope(actor, query.Version, query.StoredEntries)
 	}
 	if err != nil || query.Host == "" {
 		return resolved, work, err
