@@ -29,6 +29,7 @@ type (
 	LatencySample      = apitypes.LatencySample
 	List[Item any]     = apitypes.List[Item]
 	Network            = apitypes.Network
+	NextHop            = apitypes.NextHop
 	Operation          = apitypes.Operation
 	OperationSummary   = apitypes.OperationSummary
 	OrderingKeys       = apitypes.OrderingKeys
@@ -48,6 +49,7 @@ type (
 	RestoreReport      = apitypes.RestoreReport
 	RevivedPort        = apitypes.RevivedPort
 	Resource           = apitypes.Resource
+	Route              = apitypes.Route
 	Rule               = apitypes.Rule
 	Session            = apitypes.Session
 	Status             = apitypes.Status
@@ -59,6 +61,7 @@ type (
 	TraceRequest       = apitypes.TraceRequest
 	TraceResult        = apitypes.TraceResult
 	TraceRule          = apitypes.TraceRule
+	VirtualIP          = apitypes.VirtualIP
 	Transaction        = apitypes.Transaction
 	TransactionResult  = apitypes.TransactionResult
 	VersionEnforcement = apitypes.VersionEnforcement
@@ -111,6 +114,8 @@ const (
 	OperationPortUpdate             = apitypes.OperationPortUpdate
 	OperationRestoreConfirm         = apitypes.OperationRestoreConfirm
 	OperationRestoreRelease         = apitypes.OperationRestoreRelease
+	OperationRouteDelete            = apitypes.OperationRouteDelete
+	OperationRoutePut               = apitypes.OperationRoutePut
 	OperationRuleDelete             = apitypes.OperationRuleDelete
 	OperationRulePut                = apitypes.OperationRulePut
 	OperationTenantCheck            = apitypes.OperationTenantCheck
@@ -119,6 +124,8 @@ const (
 	OperationTenantUpdate           = apitypes.OperationTenantUpdate
 	OperationTokenCreate            = apitypes.OperationTokenCreate
 	OperationTokenDelete            = apitypes.OperationTokenDelete
+	OperationVirtualIPDelete        = apitypes.OperationVirtualIPDelete
+	OperationVirtualIPPut           = apitypes.OperationVirtualIPPut
 	OutcomeRefused                  = apitypes.OutcomeRefused
 	OutcomeUnknown                  = apitypes.OutcomeUnknown
 	PeeringActive                   = apitypes.PeeringActive

@@ -64,10 +64,12 @@ type Operation struct {
 	Quota    *Quota    `json:"quota,omitzero"`
 	Token    *Token    `json:"token,omitzero"`
 
-	PublicIP *PublicIP       `json:"public_ip,omitzero"`
-	Target   *PublicIPTarget `json:"target,omitzero"`
-	CIDR     string          `json:"cidr,omitempty" doc:"The prefix of an address pool."`
-	Gateway  *bool           `json:"gateway,omitzero" doc:"Whether the host forwards between the tunnel and the outside."`
+	PublicIP  *PublicIP       `json:"public_ip,omitzero"`
+	Target    *PublicIPTarget `json:"target,omitzero"`
+	CIDR      string          `json:"cidr,omitempty" doc:"The prefix of an address pool."`
+	Gateway   *bool           `json:"gateway,omitzero" doc:"Whether the host forwards between the tunnel and the outside."`
+	VirtualIP *VirtualIP      `json:"virtual_ip,omitzero"`
+	Route     *Route          `json:"route,omitzero"`
 
 	Host          string   `json:"host,omitempty"`
 	Groups        []string `json:"groups,omitzero"`

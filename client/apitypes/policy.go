@@ -9,7 +9,9 @@ type Policy struct {
 	Rules    []Rule    `json:"rules"`
 	Peerings []Peering `json:"peerings"`
 
-	PublicIPs []PublicIP `json:"public_ips"`
+	PublicIPs  []PublicIP  `json:"public_ips"`
+	VirtualIPs []VirtualIP `json:"virtual_ips"`
+	Routes     []Route     `json:"routes"`
 }
 
 // A Resource is a type of which a tenant's Policy has a list.
@@ -27,4 +29,6 @@ type Quota struct {
 	ChangesPerSecond int `json:"changes_per_second,omitzero"`
 	MaxTableBytes    int `json:"max_table_bytes,omitzero" doc:"Limits the tenant's table_bytes. Absent for the default, 128 MiB."`
 	MaxPublicIPs     int `json:"max_public_ips,omitzero"`
+	MaxVirtualIPs    int `json:"max_virtual_ips,omitzero"`
+	MaxRoutes        int `json:"max_routes,omitzero"`
 }

@@ -59,7 +59,8 @@ func NewCommand(defaults client.Config) *cobra.Command {
 		}
 	}
 	addGroup("Resources", a.newTenantCommand(), a.newNetworkCommand(), a.newPortCommand(), a.newMigrationCommand(),
-		groupKind.newCommand(a), ruleKind.newCommand(a, a.newRulePutCommand()), a.newPeeringCommand(), a.newPublicIPCommand())
+		groupKind.newCommand(a), ruleKind.newCommand(a, a.newRulePutCommand()), a.newPeeringCommand(), a.newPublicIPCommand(),
+		routeKind.newCommand(a, a.newRoutePutCommand()), virtualIPKind.newCommand(a, a.newVirtualIPPutCommand()))
 	addGroup("Files", a.newApplyCommand(), a.newDiffCommand(), a.newExportCommand(), a.newTransactionCommand())
 	addGroup("Diagnosis", a.newStatusCommand(), a.newEnforcementCommand(), a.newPendingCommand(), a.newTraceCommand(),
 		a.newHistoryCommand(), a.newWatchCommand(), a.newTopCommand(), a.newIdentityCommand())

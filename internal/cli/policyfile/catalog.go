@@ -10,8 +10,10 @@ type Document struct {
 	Rules    []Rule           `json:"rules"`
 	Peerings []client.Peering `json:"peerings"`
 
-	PublicIPs []client.PublicIP `json:"public_ips"`
+	VirtualIPs []client.VirtualIP `json:"virtual_ips"`
+	Routes     []client.Route     `json:"routes"`
+	PublicIPs  []client.PublicIP  `json:"public_ips"`
 }
 
 // kinds is in the order in which a transaction writes them: a resource follows those that it names.
-var kinds = []anyKind{networkKind, peeringKind, ruleKind, portKind, publicIPKind}
+var kinds = []anyKind{networkKind, peeringKind, ruleKind, portKind, virtualIPKind, routeKind, publicIPKind}

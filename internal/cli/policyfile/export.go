@@ -94,8 +94,8 @@ func writeMapping(writer io.Writer, structValue reflect.Value, firstPrefix, inde
 	prefix := firstPrefix
 	for _, known := range schemas[structValue.Type()] {
 		value := structValue.FieldByIndex(known.index)
-		if known.isResourceList() {
-			writeList(writer, known.name, value)
+		if known.isResourceList() || known.isRequired && value.Kind() == reflect.Slice && value.Len() == 0 {
+			writeList(writer, prefix+known.name, value)
 		} else if text := formatField(value); text != "" {
 			fmt.Fprintf(writer, "%s%s: %s\n", prefix, known.name, text)
 			prefix = indentation

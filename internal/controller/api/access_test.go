@@ -32,6 +32,7 @@ var permittedRoutes = map[string][]string{
 		"get_version", "get_enforcement", "list_history", "watch_history", "get_identity", "trace_packet", "list_tenants", "get_tenant", "get_policy",
 		"list_networks", "get_network", "list_ports", "get_port", "list_rules", "get_rule", "list_groups", "list_peerings",
 		"get_tenant_enforcement", "stream_enforcement", "list_address_pools", "list_public_ips", "get_public_ip",
+		"list_routes", "get_route", "list_virtual_ips", "get_virtual_ip",
 	},
 }
 

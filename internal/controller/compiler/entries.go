@@ -2,6 +2,7 @@ package compiler
 
 import (
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -15,9 +16,11 @@ type entryEncoder struct {
 
 // entryEncoders has one encoder for each kind after flowtable.KindNetwork.
 var entryEncoders = [...]entryEncoder{
-	flowtable.KindPort: newRecordEncoder(encodePort),
-	flowtable.KindPeer: {appendPeers, encodeChangedPeer},
-	flowtable.KindRule: {appendRules, encodeChangedRule},
+	flowtable.KindPort:      newRecordEncoder(encodePort),
+	flowtable.KindPeer:      {appendPeers, encodeChangedPeer},
+	flowtable.KindRule:      {appendRules, encodeChangedRule},
+	flowtable.KindVirtualIP: newRecordEncoder(encodeVirtualIP),
+	flowtable.KindRoute:     newRecordEncoder(encodeRoute),
 	// Only the provider's segments have these.
 	flowtable.KindGateway: {encode: encodeChangedGateway},
 	flowtable.KindPool:    {encode: encodeChangedPool},
@@ -107,3 +110,11 @@ func encodePort(state *intent.State, port *intent.Port) flowtable.Entry {
 }
 
 func encodeRule(rule *intent.Rule) flowtable.Entry { return rule.ToEntry().Encode() }
+
+func encodeVirtualIP(_ *intent.State, virtualIP *record.VirtualIP) flowtable.Entry {
+	return flowtable.VirtualIP{ID: virtualIP.ID, Address: virtualIP.Address, PortIDs: virtualIP.PortIDs}.Encode()
+}
+
+func encodeRoute(_ *intent.State, route *record.Route) flowtable.Entry {
+	return route.ToEntry().Encode()
+}

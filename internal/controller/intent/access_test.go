@@ -20,6 +20,7 @@ func TestRolesLimitOperationTypes(t *testing.T) {
 			"tenant_check", "network_create", "network_update", "network_delete", "port_create", "port_regroup", "port_update",
 			"port_delete", "rule_put", "rule_delete", "peering_create", "peering_request", "peering_accept", "peering_delete",
 			"public_ip_create", "public_ip_attach", "public_ip_detach", "public_ip_delete",
+			"route_put", "route_delete", "virtual_ip_put", "virtual_ip_delete",
 		},
 	} {
 		for operationType := range operationDescriptors {

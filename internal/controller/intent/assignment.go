@@ -117,20 +117,32 @@ func (t *transaction) assignAddresses(port *Port, primaryField, primaryText, add
 }
 
 func (t *transaction) checkAddressAvailable(field string, address netip.Addr, port *Port) *Error {
-	network, number := t.networksByID[port.NetworkID], convertToNumber(address)
+	if slices.Contains(port.Addresses, address) {
+		return nil
+	}
+	return t.checkAddressUnused(field, address, t.networksByID[port.NetworkID], func() bool {
+		final := t.FindPort(port.NetworkID, port.ID)
+		return final != nil && slices.Contains(final.Addresses, address)
+	})
+}
+
+// checkAddressUnused precedes the write that assigns address. isStillAssigned is called in the final state of the transaction.
+func (t *transaction) checkAddressUnused(field string, address netip.Addr, network *networkIndex, isStillAssigned func() bool) *Error {
+	number := convertToNumber(address)
 	if !network.isPortAddress(address) {
 		first, last := network.getPortAddressRange()
 		return syntax.NewInvalidError(field, address, fmt.Sprintf("%s to %s (network %s is %s with gateway %s)",
 			convertToAddress(first), convertToAddress(last), syntax.QuoteText(network.Name), network.CIDRs[0], convertToAddress(first-1)))
 	}
-	if network.addresses.findFree(number) == number || slices.Contains(port.Addresses, address) {
+	if network.addresses.findFree(number) == number {
 		return nil
 	}
-	return t.rejectUnlessResolved(func() bool {
-		final := t.FindPort(port.NetworkID, port.ID)
-		return final == nil || !slices.Contains(final.Addresses, address) || network.addresses.duplicateCounts[number] == 0
-	}, func() *Error {
-		return syntax.NewError(CodeStateConflict, field, "%s %s is in use by another port of network %q", field, address, network.Name)
+	return t.rejectUnlessResolved(func() bool { return !isStillAssigned() || network.addresses.duplicateCounts[number] == 0 }, func() *Error {
+		owner := "another port"
+		if network.virtualIPs.Len() > 0 {
+			owner = "another port or virtual IP"
+		}
+		return syntax.NewError(CodeStateConflict, field, "%s %s is in use by %s of network %q", field, address, owner, network.Name)
 	})
 }
 
@@ -202,6 +214,9 @@ func (t *transaction) addCreatedPort(createdPorts map[portName]string, operation
 
 func (t *transaction) addNamedAddresses(operation *apitypes.Operation, createdPorts map[portName]string) {
 	input := operation.Port
+	if virtualIP := operation.VirtualIP; virtualIP != nil {
+		input = &apitypes.Port{Network: virtualIP.Network, IP: virtualIP.IP}
+	}
 	if operation.Type == apitypes.OperationPortUpdate {
 		network, exists := createdPorts[portName{operation.Tenant, operation.Name}]
 		if port := t.findNamedPort(operation); port != nil && !exists {

@@ -9,6 +9,7 @@ import (
 // recordKinds lists each kind after the kinds that its records refer to.
 var recordKinds = []kindDescriptor{
 	hostKind, addressPoolKind, releasedAddressKind, tenantKind, networkKind, publicIPKind, portKind, ruleKind, peeringKind, tokenKind,
+	virtualIPKind, routeKind,
 }
 
 // Each of the following tables belongs to one kind, whose descriptor returns it. The kind's writes then maintain it, and
@@ -35,12 +36,16 @@ type tenantTables struct {
 	rules  record.Table[Rule]
 	tokens record.Table[Token]
 
-	publicIPs record.Table[PublicIP]
+	publicIPs  record.Table[PublicIP]
+	virtualIPs record.Table[record.VirtualIP]
+	routes     record.Table[record.Route]
 }
 
 // networkTables selects the records of one network from the tables of its tenant, by id.
 type networkTables struct {
-	ports record.NameIndex[Port]
+	ports      record.NameIndex[Port]
+	virtualIPs record.NameIndex[record.VirtualIP]
+	routes     record.NameIndex[record.Route]
 
 	publicIPs record.NameIndex[PublicIP]
 	blocks    *blockIndex // Nil unless the network shares an address.

@@ -45,6 +45,8 @@ type networkIndex struct {
 	peerRuleCount int
 	addresses     addressSet
 	macs          addressSet
+	// routeDestinations holds the results of convertPrefixToNumber.
+	routeDestinations addressSet
 	// macOwnerSums holds the sum of the ids of the ports with each MAC. Only a transaction has several.
 	macOwnerSums packed.NumberMap
 	rules        packed.Map                  // Their names, by ruleKey.

@@ -183,6 +183,7 @@ func (b *tableBuilder) removeSegment(networkID uint64) {
 		return
 	}
 	b.table.digest = b.table.digest.Subtract(removed.digest)
+	b.table.virtualIPCount -= removed.virtualIPCount
 	// Either the host or the segment may have thousands of ports.
 	if removed.Len() >= b.table.localEndpoints.Len() {
 		for _, id := range b.table.localEndpoints.Keys() {
@@ -218,7 +219,9 @@ func (b *tableBuilder) deleteEntry(key Key) {
 // recordChange completes a put or delete on the selected segment, which had previousDigest before it. Either entry may be "".
 func (b *tableBuilder) recordChange(removed, added Entry, previousDigest Digest) {
 	b.table.digest = b.table.digest.Subtract(previousDigest).Add(b.selected.digest)
+	b.table.virtualIPCount -= b.selected.virtualIPCount
 	b.selected.updateIndexes(removed, added)
+	b.table.virtualIPCount += b.selected.virtualIPCount
 	if removed != "" && removed.Key().Kind.IsEndpoint() {
 		b.removeLocalEndpoint(b.selected.networkID, removed.Key().ID)
 	}

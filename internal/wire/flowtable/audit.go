@@ -87,7 +87,7 @@ func (a *segmentAudit) checkSegment() bool {
 		a.steps.addWork(len(current.rules))
 	}
 	return digest == installed.digest && indexedRuleCount == a.ruleCount &&
-		a.addressKeyCount == installed.endpointsByAddress.Len()+installed.peersByAddress.Len()
+		a.addressKeyCount == installed.endpointsByAddress.Len()+installed.prefixes.Len()
 }
 
 // checkIndexes reports whether entry is in every index that should hold it.

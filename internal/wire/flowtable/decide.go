@@ -11,7 +11,8 @@ type Flow struct {
 	TunnelSource netip.Addr
 	// IsTunnelPortUnprivileged is set if any user of the sending host could have used the outer source port.
 	IsTunnelPortUnprivileged bool
-	// DestinationPortID is the port that the sender of a tunnel packet chose.
+	// DestinationPortID is the port that the sender of a tunnel packet chose. Otherwise it is 0, or the
+	// candidate that the caller selected after NextHopVirtualIP or NextHopCandidates.
 	DestinationPortID       uint64
 	SourceIP, DestinationIP netip.Addr
 	Protocol                uint8
@@ -33,6 +34,8 @@ const (
 	DropStaleTunnel                       // A tunnel packet's ids or addresses disagree with the table.
 	DropFencedHost                        // A tunnel packet came from a fenced host.
 	DropUnprivilegedTunnelPort            // A tunnel packet came from a host, but not from its switch.
+	DropNoOwner                           // No candidate has claimed the virtual IP.
+	DropRouteLoop                         // The route of the destination IP leads back to the sender, which has no way to the outside.
 	DropEgressDenied
 	DropIngressDenied
 	DropReasonCount
@@ -41,7 +44,7 @@ const (
 func (r DropReason) String() string {
 	return [DropReasonCount]string{
 		"none", "unknown_port", "port_disabled", "spoofed_source", "no_destination",
-		"stale_tunnel", "fenced_host", "unprivileged_tunnel_port", "egress_denied", "ingress_denied",
+		"stale_tunnel", "fenced_host", "unprivileged_tunnel_port", "no_owner", "route_loop", "egress_denied", "ingress_denied",
 	}[r]
 }
 
@@ -68,7 +71,15 @@ type Decision struct {
 	Source, Destination Endpoint
 	Translation         Translation
 	Verdict
-	Dependencies Dependencies
+	// VirtualIPID is set if the sender's switch selects the next hop among the candidates of a virtual IP.
+	VirtualIPID uint64
+	// RouteName is set if a route takes or drops the packet.
+	RouteName string
+	// IsSourceRouted and IsDestinationRouted mean that the IP is not that end's own, but in the prefix of its route.
+	IsSourceRouted, IsDestinationRouted bool
+	// IsAdvertisement marks VRRP among candidates, to which no rule applies.
+	IsAdvertisement bool
+	Dependencies    Dependencies
 	// ScannedRuleCount measures the work of the decision.
 	ScannedRuleCount int
 }
@@ -91,13 +102,35 @@ func (t *Table) Decide(flow *Flow) (decision Decision) {
 			decision.NextHop = NextHopService
 		}
 	}
-	if decision.Drop == DropNone && (decision.Source.Disabled || decision.Destination.Disabled) {
-		decision.Drop = DropPortDisabled
-	}
 	if decision.Drop == DropNone {
-		// A guest sends the frames for other subnets to GatewayMAC.
-		decision.NextHop, decision.Translation.DestinationMAC = NextHopEndpoint, decision.Destination.MAC
-		t.applyPolicy(flow, &decision)
+		t.completeDecision(flow, &decision)
+	} else if decision.Source.Disabled && decision.NextHop != NextHopNone {
+		decision.Drop, decision.NextHop = DropPortDisabled, NextHopNone
 	}
 	return decision
+}
+
+// completeDecision is the translation and the policy of a flow whose ends are known.
+func (t *Table) completeDecision(flow *Flow, decision *Decision) {
+	source, destination := &decision.Source, &decision.Destination
+	switch {
+	case source.NetworkID != destination.NetworkID && decision.IsSourceRouted:
+		decision.Drop = DropSpoofedSource
+	case source.NetworkID != destination.NetworkID && decision.IsDestinationRouted:
+		decision.Drop = DropStaleTunnel
+	case source.Disabled || destination.Disabled:
+		decision.Drop = DropPortDisabled
+	case t.isAdvertisement(flow, decision):
+		decision.NextHop, decision.Translation.DestinationMAC, decision.IsAdvertisement = NextHopEndpoint, destination.MAC, true
+		decision.Egress.Action, decision.Ingress.Action = Allow, Allow
+		if flow.DestinationIP == vrrpGroup {
+			decision.Translation.DestinationMAC = vrrpGroupMAC
+		}
+	case flow.DestinationIP == vrrpGroup:
+		decision.Drop = DropNoDestination
+	default:
+		// A guest sends the frames for other subnets to GatewayMAC.
+		decision.NextHop, decision.Translation.DestinationMAC = NextHopEndpoint, destination.MAC
+		t.applyPolicy(flow, decision)
+	}
 }

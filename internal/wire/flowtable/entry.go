@@ -20,6 +20,8 @@ const (
 	KindGateway
 	KindPool
 	KindMapping
+	KindVirtualIP
+	KindRoute
 	kindCount
 )
 
@@ -28,7 +30,7 @@ const KindCount = int(kindCount)
 
 var kindNames = [kindCount]string{
 	KindNetwork: "network", KindPort: "port", KindPeer: "peer", KindRule: "rule",
-	KindGateway: "gateway", KindPool: "pool", KindMapping: "mapping",
+	KindGateway: "gateway", KindPool: "pool", KindMapping: "mapping", KindVirtualIP: "virtual_ip", KindRoute: "route",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -96,6 +98,10 @@ func (e Entry) Decode() (any, error) {
 		return e.decodePool(), nil
 	case KindMapping:
 		return e.decodeMapping(), nil
+	case KindVirtualIP:
+		return e.decodeVirtualIP(), nil
+	case KindRoute:
+		return e.decodeRoute(), nil
 	default:
 		return nil, fmt.Errorf("entries of kind %d have no decoder", e.Key().Kind)
 	}
@@ -119,6 +125,10 @@ func (e Entry) validate() error {
 		fields.readPrefix()
 	case KindMapping:
 		fields.skipMapping(key.ID)
+	case KindVirtualIP:
+		fields.readVirtualIP(key.ID)
+	case KindRoute:
+		fields.readRoute(key.ID)
 	default:
 		fields.fail("the kind has no decoder")
 	}

@@ -8,7 +8,7 @@ func (t *Table) ReplaceStoredEntry(networkID uint64, key Key, entry Entry) {
 // IndexCorruptions holds, by index name, a function that removes one item from that index of network 1.
 var IndexCorruptions = map[string]func(*Table){
 	"addresses":   func(t *Table) { deleteFirstKey(&getFirstSegment(t).endpointsByAddress) },
-	"peers":       func(t *Table) { deleteFirstKey(&getFirstSegment(t).peersByAddress) },
+	"peers":       func(t *Table) { deleteFirstKey(&getFirstSegment(t).prefixes) },
 	"rules":       func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks = nil },
 	"bounds":      func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks[0].rules[0].bounds[portField].lower++ },
 	"local ports": func(t *Table) { deleteFirstKey(&t.localEndpoints) },

@@ -25,10 +25,13 @@ func (n *NAT) IsShared() bool { return n.FirstPort != 0 }
 // selectNAT returns the outside id and the NAT for packets from privateIP, or 0 if endpoint has none.
 func (t *Table) selectNAT(endpoint *Endpoint, privateIP netip.Addr) (outsideID uint64, nat NAT) {
 	access := endpoint.GetOutsideAccess()
+	virtualIP, isCandidate := t.findOwnVirtualIP(endpoint, privateIP)
 	switch {
 	case access.OneToOne.AllocationID != 0 && privateIP == endpoint.getPrimaryAddress():
 		return t.newOneToOneNAT(endpoint, access.OneToOne, privateIP)
-	case access.Shared.AllocationID != 0 && endpoint.HasAddress(privateIP):
+	case isCandidate && virtualIP.public.AllocationID != 0:
+		return t.newOneToOneNAT(endpoint, virtualIP.public, privateIP)
+	case access.Shared.AllocationID != 0 && (isCandidate || endpoint.HasAddress(privateIP)):
 		return t.newSharedNAT(endpoint, &access.Shared)
 	default:
 		return 0, NAT{}
@@ -43,10 +46,16 @@ func (t *Table) findNAT(endpoint *Endpoint, outsideID uint64) (nat NAT) {
 	} else if access.Shared.AllocationID != 0 {
 		foundID, nat = t.newSharedNAT(endpoint, &access.Shared)
 	}
-	if foundID != outsideID {
-		return NAT{}
+	if foundID == outsideID {
+		return nat
 	}
-	return nat
+	for virtualIP := range t.GetSegment(endpoint.NetworkID).iterateVirtualIPs {
+		if virtualIP.public.AllocationID != 0 && NewOutsideID(virtualIP.public.AllocationID, false) == outsideID && virtualIP.hasCandidate(endpoint.ID) {
+			_, nat = t.newOneToOneNAT(endpoint, virtualIP.public, virtualIP.address)
+			return nat
+		}
+	}
+	return NAT{}
 }
 
 func (t *Table) newOneToOneNAT(endpoint *Endpoint, public PublicAddress, privateIP netip.Addr) (outsideID uint64, nat NAT) {
@@ -97,11 +106,8 @@ func (t *Table) SampleTargetHosts(count int) (addresses []netip.AddrPort) {
 	return addresses
 }
 
-// resolveOutbound makes the outside the next hop of a flow that has no other. It requires decision.Source.
+// resolveOutbound makes the outside the next hop of a flow for an outside address. It requires decision.Source.
 func (t *Table) resolveOutbound(flow *Flow, decision *Decision) DropReason {
-	if !t.isOutsideAddress(decision.Source.NetworkID, flow.DestinationIP) {
-		return DropNoDestination
-	}
 	outsideID, nat := t.selectNAT(&decision.Source, flow.SourceIP)
 	if outsideID == 0 {
 		return DropNoDestination

@@ -7,18 +7,47 @@ type NextHop uint8
 
 // The next hops.
 const (
-	NextHopNone     NextHop = iota // The packet has no path.
-	NextHopEndpoint                // Decision.Destination takes it, if the policy allows that.
-	NextHopService                 // The sender's own switch may answer it. Rules do not apply.
+	NextHopNone       NextHop = iota // The packet has no path.
+	NextHopEndpoint                  // Decision.Destination takes it, if the policy allows that.
+	NextHopService                   // The sender's own switch may answer it. Rules do not apply.
+	NextHopVirtualIP                 // The owner of Decision.VirtualIPID takes it. A decision with Flow.DestinationPortID must follow.
+	NextHopCandidates                // The same holds for each of Table.ListFellowCandidates.
 )
 
 var broadcastIP = netip.AddrFrom4([4]byte{255, 255, 255, 255})
 
 // resolveNextHop requires decision.Source.
 func (t *Table) resolveNextHop(flow *Flow, decision *Decision) DropReason {
-	decision.Destination, _ = t.findEndpoint(decision.Source.NetworkID, flow.DestinationIP, &decision.Dependencies)
-	if decision.Destination.BindingCount == 0 {
-		return t.resolveOutbound(flow, decision)
+	installed := t.selectSegment(decision.Source.NetworkID, flow.DestinationIP, &decision.Dependencies)
+	if installed == nil {
+		return DropNoDestination
+	}
+	entry, found := installed.endpointsByAddress.Get(getAddressKey(flow.DestinationIP))
+	switch {
+	case found && entry.Key().Kind == KindVirtualIP:
+		virtualIP := entry.decodeVirtualIPView()
+		return installed.resolveVirtualIP(&virtualIP, flow, decision)
+	case found:
+		return installed.resolveEntry(entry, decision)
+	case flow.isMulticastAdvertisement():
+		return installed.resolveAdvertisement(flow, decision)
+	case t.isOutsideAddress(decision.Source.NetworkID, flow.DestinationIP):
+		return t.resolveRoute(installed, flow, decision)
+	default:
+		return DropNoDestination
+	}
+}
+
+func (s *segment) resolvePort(portID uint64, decision *Decision) DropReason {
+	if entry, found := s.Get(Key{KindPort, portID}); found {
+		return s.resolveEntry(entry, decision)
+	}
+	return DropNoDestination
+}
+
+func (s *segment) resolveEntry(entry Entry, decision *Decision) DropReason {
+	if decision.Destination = entry.decodeEndpoint(s.networkID); decision.Destination.BindingCount == 0 {
+		return DropNoDestination
 	}
 	return DropNone
 }
@@ -28,11 +57,15 @@ func (t *Table) resolveTunnelNextHop(flow *Flow, decision *Decision) DropReason 
 	if *destination, found = t.GetLocalEndpoint(flow.DestinationPortID); !found {
 		return DropUnknownPort
 	}
-	if !destination.HasAddress(flow.DestinationIP) {
-		t.consultSegment(destination.NetworkID, &decision.Dependencies) // Otherwise the next stage does.
-		return DropStaleTunnel
+	if destination.HasAddress(flow.DestinationIP) {
+		return DropNone // The next stage consults the segment.
 	}
-	return DropNone
+	installed := t.consultSegment(destination.NetworkID, &decision.Dependencies)
+	if _, isCandidate := t.findOwnVirtualIP(destination, flow.DestinationIP); isCandidate ||
+		flow.isMulticastAdvertisement() || t.acceptsRoutedPacket(installed, flow, decision) {
+		return DropNone
+	}
+	return DropStaleTunnel
 }
 
 // isToService reports whether an enabled local port addresses its switch. It ignores the source IP, which a DHCP client lacks.
@@ -41,18 +74,22 @@ func (t *Table) isToService(flow *Flow, source *Endpoint) bool {
 		(flow.DestinationIP == broadcastIP || t.IsGateway(source.NetworkID, flow.DestinationIP))
 }
 
-// FindEndpoint returns the endpoint that has address in a network or one of its direct peers. It does not allocate.
-func (t *Table) FindEndpoint(networkID uint64, address netip.Addr) (Endpoint, bool) {
-	return t.findEndpoint(networkID, address, new(Dependencies))
+// HasPath reports whether only the rules decide a packet of a local port for destinationID.
+func (t *Table) HasPath(source *Endpoint, sourceIP netip.Addr, destinationID uint64, destinationIP netip.Addr) bool {
+	flow := Flow{SourcePortID: source.ID, SourceMAC: source.MAC, SourceIP: sourceIP, DestinationPortID: destinationID, DestinationIP: destinationIP}
+	var decision Decision
+	return t.checkLocalSource(&flow, &decision) == DropNone && t.resolveNextHop(&flow, &decision) == DropNone &&
+		decision.Destination.ID == destinationID && !decision.Destination.Disabled
 }
 
-func (t *Table) findEndpoint(networkID uint64, address netip.Addr, dependencies *Dependencies) (Endpoint, bool) {
-	installed := t.selectSegment(networkID, address, dependencies)
+// FindEndpoint returns the endpoint that has address in a network or one of its direct peers. It does not allocate.
+func (t *Table) FindEndpoint(networkID uint64, address netip.Addr) (Endpoint, bool) {
+	installed := t.selectSegment(networkID, address, new(Dependencies))
 	if installed == nil {
 		return Endpoint{}, false
 	}
 	entry, found := installed.endpointsByAddress.Get(getAddressKey(address))
-	if !found {
+	if !found || !entry.Key().Kind.IsEndpoint() {
 		return Endpoint{}, false
 	}
 	return entry.decodeEndpoint(installed.networkID), true

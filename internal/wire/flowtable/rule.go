@@ -48,6 +48,7 @@ const (
 	protocolICMP = 1
 	protocolTCP  = 6
 	protocolUDP  = 17
+	protocolVRRP = 112
 	protocolSCTP = 132
 )
 

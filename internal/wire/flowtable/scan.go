@@ -11,21 +11,10 @@ func DecideByScan(hostID uint64, flow *Flow, sets ...*EntrySet) Decision {
 	if decision.NextHop != NextHopEndpoint {
 		return decision
 	}
-	source, destination := new(selectorSet), new(selectorSet)
-	source.addEndpoint(&decision.Source)
-	defer source.release()
-	destination.addEndpoint(&decision.Destination)
-	defer destination.release()
-	reverse := flow.getReverse()
-	var queries [2][]ruleQuery
-	queries[Egress] = []ruleQuery{
-		{getPacketFields(flow, flow.DestinationIP), source, destination},
-		{getPacketFields(&reverse, flow.SourceIP), destination, source},
-	}
-	queries[Ingress] = []ruleQuery{
-		{getPacketFields(flow, flow.SourceIP), destination, source},
-		{getPacketFields(&reverse, flow.DestinationIP), source, destination},
-	}
+	var selectors policyQueries
+	defer selectors.release()
+	forward, reverse := selectors.build(flow, &decision)
+	queries := [2][]ruleQuery{Egress: {forward[Egress], reverse[Egress]}, Ingress: {forward[Ingress], reverse[Ingress]}}
 	for index, set := range sets {
 		set.copyDecidingRules(queries, subsets[index])
 	}
@@ -41,9 +30,19 @@ func (s *EntrySet) selectPathEntries(flow *Flow) *EntrySet {
 	for _, entry := range s.iterateKind(KindPeer) {
 		subset.put(entry)
 	}
+	for _, entry := range s.iterateKind(KindVirtualIP) {
+		subset.put(entry)
+	}
+	portIDs := map[uint64]bool{flow.SourcePortID: true, flow.DestinationPortID: true}
+	for _, entry := range s.iterateKind(KindRoute) {
+		if route := entry.decodeRoute(); route.Destination.Contains(flow.DestinationIP) || route.Destination.Contains(flow.SourceIP) {
+			subset.put(entry)
+			portIDs[route.PortID] = true
+		}
+	}
 	for _, kind := range endpointKinds {
 		for id, entry := range s.iterateKind(kind) {
-			if endpoint := entry.decodeEndpoint(s.networkID); id == flow.SourcePortID || endpoint.HasAddress(flow.DestinationIP) {
+			if endpoint := entry.decodeEndpoint(s.networkID); portIDs[id] || endpoint.HasAddress(flow.DestinationIP) {
 				subset.put(entry)
 			}
 		}

@@ -9,12 +9,13 @@ import (
 // A segment is an EntrySet with the indexes that a switch forwards by.
 type segment struct {
 	EntrySet
-	revision           uint64
+	revision uint64
+	// endpointsByAddress also has the virtual IPs.
 	endpointsByAddress tree[Entry]
-	// peersByAddress is keyed by the first address of each CIDR. The CIDRs are disjoint.
-	peersByAddress tree[Entry]
-	classifiers    [2]classifier // By Direction.
-	ruleCount      int32
+	// prefixes has the peers, by the first address of each of their disjoint CIDRs, and the routes, by getRouteKey.
+	prefixes                  tree[Entry]
+	classifiers               [2]classifier // By Direction.
+	ruleCount, virtualIPCount int32
 	// ruleChangeCount and needsRebuild describe the delta that creates this revision.
 	ruleChangeCount int32
 	needsRebuild    bool
@@ -25,11 +26,11 @@ func newSegment(networkID, revision uint64) *segment {
 }
 
 func (s *segment) clone(revision uint64) *segment {
-	cloned := &segment{revision: revision, endpointsByAddress: s.endpointsByAddress, peersByAddress: s.peersByAddress, classifiers: s.classifiers}
-	cloned.ruleCount = s.ruleCount
+	cloned := &segment{revision: revision, endpointsByAddress: s.endpointsByAddress, prefixes: s.prefixes, classifiers: s.classifiers}
+	cloned.ruleCount, cloned.virtualIPCount = s.ruleCount, s.virtualIPCount
 	cloned.copyFrom(&s.EntrySet)
 	cloned.endpointsByAddress.cloneForWrite()
-	cloned.peersByAddress.cloneForWrite()
+	cloned.prefixes.cloneForWrite()
 	return cloned
 }
 
@@ -43,7 +44,7 @@ func getAddressKey(address netip.Addr) uint64 {
 }
 
 // visitAddressKeys calls visit with the index and key of each IPv4 address of
-// an endpoint entry, or of each IPv4 CIDR of a peer entry.
+// an endpoint entry, of each IPv4 CIDR of a peer entry, or of a virtual IP or a route.
 func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], key uint64)) {
 	switch kind := entry.Key().Kind; {
 	case kind.IsEndpoint():
@@ -53,10 +54,14 @@ func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], k
 				visit(&s.endpointsByAddress, getAddressKey(address))
 			}
 		}
+	case kind == KindVirtualIP:
+		visit(&s.endpointsByAddress, getAddressKey(entry.decodeVirtualIPView().address))
+	case kind == KindRoute:
+		visit(&s.prefixes, getRouteKey(entry.decodeRoute().Destination))
 	case kind == KindPeer:
 		for _, cidr := range entry.decodePeer().CIDRs {
 			if cidr.Addr().Is4() {
-				visit(&s.peersByAddress, getAddressKey(cidr.Addr()))
+				visit(&s.prefixes, getAddressKey(cidr.Addr()))
 			}
 		}
 	}
@@ -69,6 +74,9 @@ func (s *segment) updateIndexes(removed, added Entry) {
 		s.updateClassifier(removed, (*classifier).remove)
 		s.updateClassifier(added, (*classifier).insert)
 		return
+	}
+	if cmp.Or(removed, added).Key().Kind == KindVirtualIP {
+		s.virtualIPCount += int32(min(len(added), 1) - min(len(removed), 1))
 	}
 	// Adding first overwrites the addresses that remain, which is cheaper than deleting them.
 	if added != "" {
@@ -87,7 +95,7 @@ func (s *segment) updateIndexes(removed, added Entry) {
 
 // findPeer returns the id of the peered network whose CIDRs contain address.
 func (s *segment) findPeer(address netip.Addr) (networkID uint64, found bool) {
-	entry, found := s.peersByAddress.GetFloor(getAddressKey(address))
+	entry, found := s.prefixes.GetFloor(getAddressKey(address))
 	if !found {
 		return 0, false
 	}

@@ -7,17 +7,32 @@ func (t *Table) checkLocalSource(flow *Flow, decision *Decision) DropReason {
 	if *source, found = t.GetLocalEndpoint(flow.SourcePortID); !found {
 		return DropUnknownPort
 	}
-	if source.MAC != flow.SourceMAC || !source.HasAddress(flow.SourceIP) {
+	isPermitted := false
+	if isPermitted, decision.IsSourceRouted = t.CheckSourceIP(source, flow.SourceIP); !isPermitted || source.MAC != flow.SourceMAC {
 		t.consultSegment(source.NetworkID, &decision.Dependencies) // Otherwise the next stage does.
 		return DropSpoofedSource
 	}
 	return DropNone
 }
 
+// CheckSourceIP reports whether source may send from address: its own, a virtual IP of which it is a candidate,
+// or an outside address of a route whose next hop it is. It does not allocate.
+func (t *Table) CheckSourceIP(source *Endpoint, address netip.Addr) (isPermitted, isRouted bool) {
+	if source.HasAddress(address) {
+		return true, false
+	}
+	if _, isCandidate := t.findOwnVirtualIP(source, address); isCandidate {
+		return true, false
+	}
+	installed, _ := t.segments.Get(source.NetworkID)
+	isRouted = t.isRoutedSource(installed, source, address)
+	return isRouted, isRouted
+}
+
 // checkTunnelSource requires decision.Destination.
 func (t *Table) checkTunnelSource(flow *Flow, decision *Decision) DropReason {
 	source, found := &decision.Source, false
-	*source, found = t.findSender(decision.Destination.NetworkID, flow.SourcePortID, flow.SourceIP, &decision.Dependencies)
+	*source, decision.IsSourceRouted, found = t.findSender(decision.Destination.NetworkID, flow.SourcePortID, flow.SourceIP, &decision.Dependencies)
 	if !found || source.MAC != flow.SourceMAC {
 		return DropStaleTunnel
 	}
@@ -51,21 +66,23 @@ func (t *Table) FindSender(destinationID, sourceID uint64, sourceIP netip.Addr) 
 	if !found {
 		return Endpoint{}, false
 	}
-	return t.findSender(local.networkID, sourceID, sourceIP, new(Dependencies))
+	sender, _, found := t.findSender(local.networkID, sourceID, sourceIP, new(Dependencies))
+	return sender, found
 }
 
-// findSender finds the endpoint by its id, and its entry says which addresses it may use. They need not be in an index.
-func (t *Table) findSender(networkID, sourceID uint64, sourceIP netip.Addr, dependencies *Dependencies) (Endpoint, bool) {
+// findSender finds the endpoint by its id. The addresses that it may use need not be in an index.
+func (t *Table) findSender(networkID, sourceID uint64, sourceIP netip.Addr, dependencies *Dependencies) (sender Endpoint, isRouted, found bool) {
 	installed := t.selectSegment(networkID, sourceIP, dependencies)
 	if installed == nil {
-		return Endpoint{}, false
+		return sender, false, false
 	}
 	for _, kind := range endpointKinds {
-		if entry, found := installed.Get(Key{kind, sourceID}); found {
-			if endpoint := entry.decodeEndpoint(installed.networkID); endpoint.HasAddress(sourceIP) {
-				return endpoint, true
+		if entry, exists := installed.Get(Key{kind, sourceID}); exists {
+			sender = entry.decodeEndpoint(installed.networkID)
+			if found, isRouted = t.CheckSourceIP(&sender, sourceIP); found {
+				return sender, isRouted, true
 			}
 		}
 	}
-	return Endpoint{}, false
+	return Endpoint{}, false, false
 }

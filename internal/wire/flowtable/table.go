@@ -20,6 +20,7 @@ type Table struct {
 	// localEndpoints holds, by id, the endpoints that are bound to hostID.
 	localEndpoints tree[localEntry]
 	localRevision  uint64
+	virtualIPCount int32
 	cache          *SegmentCache // nil except on an emulated host.
 }
 

@@ -86,6 +86,14 @@ func (g *Generator) generateOperation() apitypes.Operation {
 			Action: g.chooseValue(apitypes.ActionAllow, apitypes.ActionDeny), RemoteGroup: groups[0],
 		}}},
 		{2, apitypes.Operation{Type: apitypes.OperationRuleDelete, Tenant: tenant, Name: rule}},
+		{4, apitypes.Operation{Type: apitypes.OperationVirtualIPPut, Tenant: tenant, VirtualIP: &apitypes.VirtualIP{
+			Name: rule, Network: network, Ports: []string{port}[:g.random.IntN(2)], IP: g.chooseValue("", "", fmt.Sprintf("10.%d.0.3", g.random.IntN(8))),
+		}}},
+		{4, apitypes.Operation{Type: apitypes.OperationRoutePut, Tenant: tenant, Route: &apitypes.Route{
+			Name: rule, Network: network, DestinationCIDR: g.chooseValue("0.0.0.0/0", "192.168.0.0/16"),
+			NextHop: []apitypes.NextHop{{Port: port}, {VirtualIP: rule}, {Blackhole: true}}[g.random.IntN(3)],
+		}}},
+		{6, apitypes.Operation{Type: g.chooseValue(apitypes.OperationVirtualIPDelete, apitypes.OperationRouteDelete), Tenant: tenant, Name: rule}},
 		{16, apitypes.Operation{
 			Type: g.chooseValue(apitypes.OperationPeeringCreate, apitypes.OperationPeeringRequest,
 				apitypes.OperationPeeringAccept, apitypes.OperationPeeringDelete),

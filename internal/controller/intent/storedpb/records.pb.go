@@ -51,6 +51,8 @@ type Snapshot struct {
 	PublicIps         []*PublicIp        `protobuf:"bytes,21,rep,name=public_ips,json=publicIps,proto3" json:"public_ips,omitempty"`
 	ReleasedAddresses []*ReleasedAddress `protobuf:"bytes,22,rep,name=released_addresses,json=releasedAddresses,proto3" json:"released_addresses,omitempty"`
 	ScopeHistory      []*HistoryElement  `protobuf:"bytes,40,rep,name=scope_history,json=scopeHistory,proto3" json:"scope_history,omitempty"`
+	VirtualIps        []*VirtualIp       `protobuf:"bytes,24,rep,name=virtual_ips,json=virtualIps,proto3" json:"virtual_ips,omitempty"`
+	Routes            []*Route           `protobuf:"bytes,25,rep,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -242,6 +244,20 @@ func (x *Snapshot) GetReleasedAddresses() []*ReleasedAddress {
 func (x *Snapshot) GetScopeHistory() []*HistoryElement {
 	if x != nil {
 		return x.ScopeHistory
+	}
+	return nil
+}
+
+func (x *Snapshot) GetVirtualIps() []*VirtualIp {
+	if x != nil {
+		return x.VirtualIps
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRoutes() []*Route {
+	if x != nil {
+		return x.Routes
 	}
 	return nil
 }
@@ -1035,6 +1051,182 @@ func (x *Rule) GetIcmpCode() uint32 {
 	return 0
 }
 
+type VirtualIp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	NetworkId     uint64                 `protobuf:"varint,4,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	Address       []byte                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	PortIds       []uint64               `protobuf:"varint,6,rep,packed,name=port_ids,json=portIds,proto3" json:"port_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VirtualIp) Reset() {
+	*x = VirtualIp{}
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VirtualIp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VirtualIp) ProtoMessage() {}
+
+func (x *VirtualIp) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VirtualIp.ProtoReflect.Descriptor instead.
+func (*VirtualIp) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *VirtualIp) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *VirtualIp) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *VirtualIp) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *VirtualIp) GetNetworkId() uint64 {
+	if x != nil {
+		return x.NetworkId
+	}
+	return 0
+}
+
+func (x *VirtualIp) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
+func (x *VirtualIp) GetPortIds() []uint64 {
+	if x != nil {
+		return x.PortIds
+	}
+	return nil
+}
+
+type Route struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	NetworkId     uint64                 `protobuf:"varint,4,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	Destination   *Prefix                `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
+	PortId        uint64                 `protobuf:"varint,6,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
+	VirtualIpId   uint64                 `protobuf:"varint,7,opt,name=virtual_ip_id,json=virtualIpId,proto3" json:"virtual_ip_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Route) Reset() {
+	*x = Route{}
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Route) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Route) ProtoMessage() {}
+
+func (x *Route) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Route.ProtoReflect.Descriptor instead.
+func (*Route) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Route) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Route) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Route) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Route) GetNetworkId() uint64 {
+	if x != nil {
+		return x.NetworkId
+	}
+	return 0
+}
+
+func (x *Route) GetDestination() *Prefix {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
+func (x *Route) GetPortId() uint64 {
+	if x != nil {
+		return x.PortId
+	}
+	return 0
+}
+
+func (x *Route) GetVirtualIpId() uint64 {
+	if x != nil {
+		return x.VirtualIpId
+	}
+	return 0
+}
+
 type Peering struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1050,7 +1242,7 @@ type Peering struct {
 
 func (x *Peering) Reset() {
 	*x = Peering{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1254,7 @@ func (x *Peering) String() string {
 func (*Peering) ProtoMessage() {}
 
 func (x *Peering) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1267,7 @@ func (x *Peering) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peering.ProtoReflect.Descriptor instead.
 func (*Peering) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Peering) GetId() uint64 {
@@ -1144,7 +1336,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1348,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1361,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Token) GetId() uint64 {
@@ -1240,7 +1432,7 @@ type AddressPool struct {
 
 func (x *AddressPool) Reset() {
 	*x = AddressPool{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1444,7 @@ func (x *AddressPool) String() string {
 func (*AddressPool) ProtoMessage() {}
 
 func (x *AddressPool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1457,7 @@ func (x *AddressPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressPool.ProtoReflect.Descriptor instead.
 func (*AddressPool) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddressPool) GetId() uint64 {
@@ -1313,7 +1505,7 @@ type PublicIp struct {
 
 func (x *PublicIp) Reset() {
 	*x = PublicIp{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1517,7 @@ func (x *PublicIp) String() string {
 func (*PublicIp) ProtoMessage() {}
 
 func (x *PublicIp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1530,7 @@ func (x *PublicIp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicIp.ProtoReflect.Descriptor instead.
 func (*PublicIp) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PublicIp) GetId() uint64 {
@@ -1416,7 +1608,7 @@ type ReleasedAddress struct {
 
 func (x *ReleasedAddress) Reset() {
 	*x = ReleasedAddress{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1620,7 @@ func (x *ReleasedAddress) String() string {
 func (*ReleasedAddress) ProtoMessage() {}
 
 func (x *ReleasedAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1633,7 @@ func (x *ReleasedAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasedAddress.ProtoReflect.Descriptor instead.
 func (*ReleasedAddress) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReleasedAddress) GetId() uint64 {
@@ -1483,7 +1675,7 @@ type Prefix struct {
 
 func (x *Prefix) Reset() {
 	*x = Prefix{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[12]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1687,7 @@ func (x *Prefix) String() string {
 func (*Prefix) ProtoMessage() {}
 
 func (x *Prefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[12]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1700,7 @@ func (x *Prefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
 func (*Prefix) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Prefix) GetAddress() []byte {
@@ -1535,7 +1727,7 @@ type PortRange struct {
 
 func (x *PortRange) Reset() {
 	*x = PortRange{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[13]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1739,7 @@ func (x *PortRange) String() string {
 func (*PortRange) ProtoMessage() {}
 
 func (x *PortRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[13]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1752,7 @@ func (x *PortRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortRange.ProtoReflect.Descriptor instead.
 func (*PortRange) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PortRange) GetMin() uint32 {
@@ -1587,7 +1779,7 @@ type Time struct {
 
 func (x *Time) Reset() {
 	*x = Time{}
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[14]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1791,7 @@ func (x *Time) String() string {
 func (*Time) ProtoMessage() {}
 
 func (x *Time) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[14]
+	mi := &file_internal_controller_intent_storedpb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1804,7 @@ func (x *Time) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Time.ProtoReflect.Descriptor instead.
 func (*Time) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_intent_storedpb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Time) GetUnixSeconds() int64 {
@@ -1633,8 +1825,7 @@ var File_internal_controller_intent_storedpb_records_proto protoreflect.FileDesc
 
 const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
-	"1internal/controller/intent/storedpb/records.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a2internal/controller/intent/storedpb/sessions.proto\x1a2internal/controller/intent/storedpb/snapshot.proto\"\xc5\n" +
-	"\n" +
+	"1internal/controller/intent/storedpb/records.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a2internal/controller/intent/storedpb/sessions.proto\x1a2internal/controller/intent/storedpb/snapshot.proto\"\xae\v\n" +
 	"\bSnapshot\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.fabric.stored.MetadataR\bmetadata\x12$\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.fabric.stored.EndR\x03end\x12)\n" +
@@ -1662,7 +1853,10 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
 	"public_ips\x18\x15 \x03(\v2\x17.fabric.stored.PublicIpR\tpublicIps\x12M\n" +
 	"\x12released_addresses\x18\x16 \x03(\v2\x1e.fabric.stored.ReleasedAddressR\x11releasedAddresses\x12B\n" +
-	"\rscope_history\x18( \x03(\v2\x1d.fabric.stored.HistoryElementR\fscopeHistory\"\xfd\x02\n" +
+	"\rscope_history\x18( \x03(\v2\x1d.fabric.stored.HistoryElementR\fscopeHistory\x129\n" +
+	"\vvirtual_ips\x18\x18 \x03(\v2\x18.fabric.stored.VirtualIpR\n" +
+	"virtualIps\x12,\n" +
+	"\x06routes\x18\x19 \x03(\v2\x14.fabric.stored.RouteR\x06routes\"\xfd\x02\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1754,7 +1948,24 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\rmoved_version\x18\x0f \x01(\x04R\fmovedVersion\x122\n" +
 	"\tpeer_cidr\x18\x10 \x01(\v2\x15.fabric.stored.PrefixR\bpeerCidr\x12\x1b\n" +
 	"\ticmp_type\x18\x11 \x01(\rR\bicmpType\x12\x1b\n" +
-	"\ticmp_code\x18\x12 \x01(\rR\bicmpCode\"\x8d\x01\n" +
+	"\ticmp_code\x18\x12 \x01(\rR\bicmpCode\"\x9d\x01\n" +
+	"\tVirtualIp\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"network_id\x18\x04 \x01(\x04R\tnetworkId\x12\x18\n" +
+	"\aaddress\x18\x05 \x01(\fR\aaddress\x12\x19\n" +
+	"\bport_ids\x18\x06 \x03(\x04R\aportIds\"\xda\x01\n" +
+	"\x05Route\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"network_id\x18\x04 \x01(\x04R\tnetworkId\x127\n" +
+	"\vdestination\x18\x05 \x01(\v2\x15.fabric.stored.PrefixR\vdestination\x12\x17\n" +
+	"\aport_id\x18\x06 \x01(\x04R\x06portId\x12\"\n" +
+	"\rvirtual_ip_id\x18\a \x01(\x04R\vvirtualIpId\"\x8d\x01\n" +
 	"\aPeering\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\f\n" +
@@ -1818,7 +2029,7 @@ func file_internal_controller_intent_storedpb_records_proto_rawDescGZIP() []byte
 	return file_internal_controller_intent_storedpb_records_proto_rawDescData
 }
 
-var file_internal_controller_intent_storedpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_controller_intent_storedpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_controller_intent_storedpb_records_proto_goTypes = []any{
 	(*Snapshot)(nil),               // 0: fabric.stored.Snapshot
 	(*Host)(nil),                   // 1: fabric.stored.Host
@@ -1827,62 +2038,67 @@ var file_internal_controller_intent_storedpb_records_proto_goTypes = []any{
 	(*Network)(nil),                // 4: fabric.stored.Network
 	(*Port)(nil),                   // 5: fabric.stored.Port
 	(*Rule)(nil),                   // 6: fabric.stored.Rule
-	(*Peering)(nil),                // 7: fabric.stored.Peering
-	(*Token)(nil),                  // 8: fabric.stored.Token
-	(*AddressPool)(nil),            // 9: fabric.stored.AddressPool
-	(*PublicIp)(nil),               // 10: fabric.stored.PublicIp
-	(*ReleasedAddress)(nil),        // 11: fabric.stored.ReleasedAddress
-	(*Prefix)(nil),                 // 12: fabric.stored.Prefix
-	(*PortRange)(nil),              // 13: fabric.stored.PortRange
-	(*Time)(nil),                   // 14: fabric.stored.Time
-	(*Metadata)(nil),               // 15: fabric.stored.Metadata
-	(*End)(nil),                    // 16: fabric.stored.End
-	(*SpanInterval)(nil),           // 17: fabric.stored.SpanInterval
-	(*NetworkVersion)(nil),         // 18: fabric.stored.NetworkVersion
-	(*Departure)(nil),              // 19: fabric.stored.Departure
-	(*KeyedResult)(nil),            // 20: fabric.stored.KeyedResult
-	(*HistoryElement)(nil),         // 21: fabric.stored.HistoryElement
-	(*machinepb.MachineState)(nil), // 22: fabric.machines.MachineState
-	(*VersionHashes)(nil),          // 23: fabric.stored.VersionHashes
-	(*Session)(nil),                // 24: fabric.stored.Session
-	(*ReservedIds)(nil),            // 25: fabric.stored.ReservedIds
+	(*VirtualIp)(nil),              // 7: fabric.stored.VirtualIp
+	(*Route)(nil),                  // 8: fabric.stored.Route
+	(*Peering)(nil),                // 9: fabric.stored.Peering
+	(*Token)(nil),                  // 10: fabric.stored.Token
+	(*AddressPool)(nil),            // 11: fabric.stored.AddressPool
+	(*PublicIp)(nil),               // 12: fabric.stored.PublicIp
+	(*ReleasedAddress)(nil),        // 13: fabric.stored.ReleasedAddress
+	(*Prefix)(nil),                 // 14: fabric.stored.Prefix
+	(*PortRange)(nil),              // 15: fabric.stored.PortRange
+	(*Time)(nil),                   // 16: fabric.stored.Time
+	(*Metadata)(nil),               // 17: fabric.stored.Metadata
+	(*End)(nil),                    // 18: fabric.stored.End
+	(*SpanInterval)(nil),           // 19: fabric.stored.SpanInterval
+	(*NetworkVersion)(nil),         // 20: fabric.stored.NetworkVersion
+	(*Departure)(nil),              // 21: fabric.stored.Departure
+	(*KeyedResult)(nil),            // 22: fabric.stored.KeyedResult
+	(*HistoryElement)(nil),         // 23: fabric.stored.HistoryElement
+	(*machinepb.MachineState)(nil), // 24: fabric.machines.MachineState
+	(*VersionHashes)(nil),          // 25: fabric.stored.VersionHashes
+	(*Session)(nil),                // 26: fabric.stored.Session
+	(*ReservedIds)(nil),            // 27: fabric.stored.ReservedIds
 }
 var file_internal_controller_intent_storedpb_records_proto_depIdxs = []int32{
-	15, // 0: fabric.stored.Snapshot.metadata:type_name -> fabric.stored.Metadata
-	16, // 1: fabric.stored.Snapshot.end:type_name -> fabric.stored.End
+	17, // 0: fabric.stored.Snapshot.metadata:type_name -> fabric.stored.Metadata
+	18, // 1: fabric.stored.Snapshot.end:type_name -> fabric.stored.End
 	1,  // 2: fabric.stored.Snapshot.hosts:type_name -> fabric.stored.Host
 	2,  // 3: fabric.stored.Snapshot.tenants:type_name -> fabric.stored.Tenant
 	4,  // 4: fabric.stored.Snapshot.networks:type_name -> fabric.stored.Network
 	5,  // 5: fabric.stored.Snapshot.ports:type_name -> fabric.stored.Port
 	6,  // 6: fabric.stored.Snapshot.rules:type_name -> fabric.stored.Rule
-	7,  // 7: fabric.stored.Snapshot.peerings:type_name -> fabric.stored.Peering
-	8,  // 8: fabric.stored.Snapshot.tokens:type_name -> fabric.stored.Token
-	17, // 9: fabric.stored.Snapshot.span_intervals:type_name -> fabric.stored.SpanInterval
-	18, // 10: fabric.stored.Snapshot.network_versions:type_name -> fabric.stored.NetworkVersion
-	19, // 11: fabric.stored.Snapshot.departures:type_name -> fabric.stored.Departure
-	20, // 12: fabric.stored.Snapshot.keyed_results:type_name -> fabric.stored.KeyedResult
-	21, // 13: fabric.stored.Snapshot.operation_history:type_name -> fabric.stored.HistoryElement
-	21, // 14: fabric.stored.Snapshot.value_history:type_name -> fabric.stored.HistoryElement
-	22, // 15: fabric.stored.Snapshot.machines:type_name -> fabric.machines.MachineState
-	23, // 16: fabric.stored.Snapshot.version_hashes:type_name -> fabric.stored.VersionHashes
-	24, // 17: fabric.stored.Snapshot.sessions:type_name -> fabric.stored.Session
-	25, // 18: fabric.stored.Snapshot.reserved_ids:type_name -> fabric.stored.ReservedIds
-	9,  // 19: fabric.stored.Snapshot.address_pools:type_name -> fabric.stored.AddressPool
-	10, // 20: fabric.stored.Snapshot.public_ips:type_name -> fabric.stored.PublicIp
-	11, // 21: fabric.stored.Snapshot.released_addresses:type_name -> fabric.stored.ReleasedAddress
-	21, // 22: fabric.stored.Snapshot.scope_history:type_name -> fabric.stored.HistoryElement
-	3,  // 23: fabric.stored.Tenant.limits:type_name -> fabric.stored.QuotaLimit
-	12, // 24: fabric.stored.Network.cidrs:type_name -> fabric.stored.Prefix
-	12, // 25: fabric.stored.Rule.remote_cidr:type_name -> fabric.stored.Prefix
-	13, // 26: fabric.stored.Rule.port_range:type_name -> fabric.stored.PortRange
-	12, // 27: fabric.stored.Rule.peer_cidr:type_name -> fabric.stored.Prefix
-	14, // 28: fabric.stored.Token.expires_at:type_name -> fabric.stored.Time
-	12, // 29: fabric.stored.AddressPool.cidr:type_name -> fabric.stored.Prefix
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	9,  // 7: fabric.stored.Snapshot.peerings:type_name -> fabric.stored.Peering
+	10, // 8: fabric.stored.Snapshot.tokens:type_name -> fabric.stored.Token
+	19, // 9: fabric.stored.Snapshot.span_intervals:type_name -> fabric.stored.SpanInterval
+	20, // 10: fabric.stored.Snapshot.network_versions:type_name -> fabric.stored.NetworkVersion
+	21, // 11: fabric.stored.Snapshot.departures:type_name -> fabric.stored.Departure
+	22, // 12: fabric.stored.Snapshot.keyed_results:type_name -> fabric.stored.KeyedResult
+	23, // 13: fabric.stored.Snapshot.operation_history:type_name -> fabric.stored.HistoryElement
+	23, // 14: fabric.stored.Snapshot.value_history:type_name -> fabric.stored.HistoryElement
+	24, // 15: fabric.stored.Snapshot.machines:type_name -> fabric.machines.MachineState
+	25, // 16: fabric.stored.Snapshot.version_hashes:type_name -> fabric.stored.VersionHashes
+	26, // 17: fabric.stored.Snapshot.sessions:type_name -> fabric.stored.Session
+	27, // 18: fabric.stored.Snapshot.reserved_ids:type_name -> fabric.stored.ReservedIds
+	11, // 19: fabric.stored.Snapshot.address_pools:type_name -> fabric.stored.AddressPool
+	12, // 20: fabric.stored.Snapshot.public_ips:type_name -> fabric.stored.PublicIp
+	13, // 21: fabric.stored.Snapshot.released_addresses:type_name -> fabric.stored.ReleasedAddress
+	23, // 22: fabric.stored.Snapshot.scope_history:type_name -> fabric.stored.HistoryElement
+	7,  // 23: fabric.stored.Snapshot.virtual_ips:type_name -> fabric.stored.VirtualIp
+	8,  // 24: fabric.stored.Snapshot.routes:type_name -> fabric.stored.Route
+	3,  // 25: fabric.stored.Tenant.limits:type_name -> fabric.stored.QuotaLimit
+	14, // 26: fabric.stored.Network.cidrs:type_name -> fabric.stored.Prefix
+	14, // 27: fabric.stored.Rule.remote_cidr:type_name -> fabric.stored.Prefix
+	15, // 28: fabric.stored.Rule.port_range:type_name -> fabric.stored.PortRange
+	14, // 29: fabric.stored.Rule.peer_cidr:type_name -> fabric.stored.Prefix
+	14, // 30: fabric.stored.Route.destination:type_name -> fabric.stored.Prefix
+	16, // 31: fabric.stored.Token.expires_at:type_name -> fabric.stored.Time
+	14, // 32: fabric.stored.AddressPool.cidr:type_name -> fabric.stored.Prefix
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_records_proto_init() }
@@ -1899,7 +2115,7 @@ func file_internal_controller_intent_storedpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_storedpb_records_proto_rawDesc), len(file_internal_controller_intent_storedpb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
