@@ -11,7 +11,6 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/fragment"
 	"norvale.example/fabric/internal/vswitch/datapath/migration"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
-	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -101,20 +100,18 @@ func (d *Datapath) exemptUnreachableEntries() {
 	for _, portID := range portIDs {
 		source, _ := table.GetLocalEndpoint(portID)
 		d.connections.MarkOrphanedEntries(portID, conntrack.Now())
-		reachablePortIDs := make(map[packet.Address]uint64)
+		pathExists := make(map[conntrack.Key]bool)
 		d.connections.ExemptEntries(portID, func(key *conntrack.Key) bool {
 			if flowtable.IsOutsideID(key.DestinationPortID) {
 				return table.GetOutsideID(&source, key.SourceIP.ToAddr()) != key.DestinationPortID
 			}
-			reachableID, isKnown := reachablePortIDs[key.DestinationIP]
+			path := conntrack.Key{DestinationPortID: key.DestinationPortID, SourceIP: key.SourceIP, DestinationIP: key.DestinationIP}
+			exists, isKnown := pathExists[path]
 			if !isKnown {
-				destination, _ := table.FindEndpoint(source.NetworkID, key.DestinationIP.ToAddr())
-				if destination.BindingCount > 0 && !destination.Disabled {
-					reachableID = destination.ID
-				}
-				reachablePortIDs[key.DestinationIP] = reachableID
+				exists = table.HasPath(&source, key.SourceIP.ToAddr(), key.DestinationPortID, key.DestinationIP.ToAddr())
+				pathExists[path] = exists
 			}
-			return reachableID != key.DestinationPortID || !source.HasAddress(key.SourceIP.ToAddr())
+			return !exists
 		})
 	}
 }

@@ -21,6 +21,7 @@ import (
 
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/ownership"
 	"norvale.example/fabric/internal/vswitch/datapath/underlay"
 	"norvale.example/fabric/internal/vswitch/tap"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -32,6 +33,7 @@ type Datapath struct {
 	underlay *underlay.Underlay
 	// clusterTag marks the packets of this cluster, whose port ids a former cluster on the same hosts also has.
 	clusterTag uint32
+	ownership  *ownership.Tracker
 	trackingState
 	gatewayRole
 	// taps is nil unless Config.EnableTAP is set.
@@ -63,7 +65,7 @@ func New(config Config) (*Datapath, error) {
 		defer file.Close()
 	}
 	steps := []func() error{
-		d.openUnderlay, d.openSyntheticSocket, d.openConnections, d.createWorkers, d.initializeGuestMTU, d.createTAPManager, d.createGatewayManager,
+		d.openUnderlay, d.createOwnershipTracker, d.openSyntheticSocket, d.openConnections, d.createWorkers, d.initializeGuestMTU, d.createTAPManager, d.createGatewayManager,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -91,6 +93,7 @@ func (d *Datapath) Run(ctx context.Context) error {
 	}
 	d.underlay.FollowRoutes(ctx, group)
 	group.Go(func() error { return daemon.RunOnSignal(ctx, d.pathsChanged, d.exemptUnreachableEntries) })
+	group.Go(func() error { return d.ownership.Run(ctx) })
 	isDedicated := runtime.GOMAXPROCS(0) > len(d.workers)
 	for _, current := range d.workers {
 		group.Go(func() error { return current.run(isDedicated) })
@@ -116,6 +119,7 @@ func (d *Datapath) Publish(table *flowtable.Table) {
 	changedPortIDs := table.ListChangedLocalPorts(previous)
 	d.updateTracking(table, changedPortIDs)
 	d.updateOutside(table)
+	d.ownership.NoteTable(table)
 	if d.taps != nil && len(changedPortIDs) > 0 {
 		d.taps.RequestUpdate()
 	}

@@ -48,7 +48,7 @@ func (g *gatewayForwarder) handleHostFrame(origin *flowcache.Origin, data []byte
 	if mark.Stage == packet.StageLocated {
 		publicIP = f.header.DestinationIP
 	}
-	mapping, reason := g.mappings.findSender(w.state.table, publicIP, mark.BlockPort, origin.SourcePortID), flowtable.DropStaleTunnel
+	mapping, reason := g.mappings.findForTarget(w.state.table, publicIP, mark.BlockPort, origin.SourcePortID), flowtable.DropStaleTunnel
 	if mapping != nil {
 		reason = mapping.checkSender(origin)
 	}
@@ -105,18 +105,28 @@ func (g *gatewayForwarder) routeFrame(f *frame, canJoin bool) {
 // handleOutsideFrame takes a frame of the TUN device.
 func (g *gatewayForwarder) handleOutsideFrame(data []byte, segmentSize int) {
 	w, f := g.worker, &g.current
-	f.data, f.segmentSize = data, segmentSize
-	isValid := f.header.Parse(data) == nil
-	if isValid && segmentSize > 0 {
-		f.tso, isValid = packet.NewTSOFrame(data, &f.header, segmentSize)
-	}
 	switch {
-	case !isValid:
+	case !f.parseWhole(data, segmentSize):
 		w.counters.add(dropMalformedFrame, 1)
 	case w.state.outside.isInPool(f.header.SourceIP.ToAddr()):
 		w.counters.addTableDrop(flowtable.DropSpoofedSource) // Traffic between public addresses never leaves a gateway.
 	default:
 		g.forwardInbound(f)
+	}
+}
+
+func (f *frame) parseWhole(data []byte, segmentSize int) (isValid bool) {
+	f.data, f.segmentSize = data, segmentSize
+	if isValid = f.header.Parse(data) == nil; isValid && segmentSize > 0 {
+		f.tso, isValid = packet.NewTSOFrame(data, &f.header, segmentSize)
+	}
+	return isValid
+}
+
+// releaseFrame forwards a frame that sendToTarget has held.
+func (g *gatewayForwarder) releaseFrame(held *inputFrame) {
+	if g.current.parseWhole(held.data, held.segmentSize) && g.worker.checkUplink() {
+		g.forwardInbound(&g.current)
 	}
 }
 
@@ -137,6 +147,14 @@ func (g *gatewayForwarder) sendToTarget(f *frame, mapping *gatewayMapping, mark 
 	if mapping == nil {
 		w.counters.add(dropUnallocatedAddress, 1)
 		return
+	}
+	if virtualIPID, publicIP := mapping.virtualIPID, f.header.DestinationIP; virtualIPID != 0 {
+		ownerID, _ := w.owners.GetOwner(w.state.table, virtualIPID, publicIP.ToAddr())
+		if ownerID == 0 {
+			w.holdFrame(f, virtualIPID, publicIP.ToAddr())
+			return
+		}
+		mapping = g.mappings.findForTarget(w.state.table, publicIP, 0, ownerID)
 	}
 	hosts := mapping.hosts[:mapping.hostCount]
 	if len(hosts) == 0 {

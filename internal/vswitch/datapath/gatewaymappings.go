@@ -16,7 +16,7 @@ const (
 	blockGranuleShift = 10
 )
 
-// A gatewayMapping is a flowtable.Mapping with one of its targets, in one cache line.
+// A gatewayMapping is a flowtable.Mapping with one of its targets.
 type gatewayMapping struct {
 	tableRevision, outsideID uint64
 	// portID is 0 without a target.
@@ -26,8 +26,8 @@ type gatewayMapping struct {
 	firstPort, lastPort uint16
 	hosts               [2]mappingHost
 	hostCount           uint8
-	// isVirtual means that the mapping has further targets, which may send too.
-	isVirtual bool
+	// virtualIPID is set if the mapping has further targets, which may send too.
+	virtualIPID uint64
 }
 
 type mappingHost struct {
@@ -45,7 +45,7 @@ func (m *gatewayMapping) containsPort(port uint16) bool {
 func (m *gatewayMapping) set(view *flowtable.MappingView, portID uint64) {
 	*m = gatewayMapping{
 		outsideID: flowtable.NewOutsideID(view.AllocationID, view.IsShared()), address: uint32(packet.MapIPv4(view.Address.As4()).Low),
-		firstPort: view.FirstPort, lastPort: view.LastPort, isVirtual: view.VirtualIPID != 0,
+		firstPort: view.FirstPort, lastPort: view.LastPort, virtualIPID: view.VirtualIPID,
 	}
 	if !view.IsShared() {
 		m.lastPort = math.MaxUint16
@@ -129,15 +129,19 @@ func (c *mappingCache) find(table *flowtable.Table, address packet.Address, port
 	return slot
 }
 
-// findSender is find for the packets of portID.
-func (c *mappingCache) findSender(table *flowtable.Table, address packet.Address, port uint16, portID uint64) *gatewayMapping {
+// findForTarget is find with the target portID, if the mapping has several.
+func (c *mappingCache) findForTarget(table *flowtable.Table, address packet.Address, port uint16, portID uint64) *gatewayMapping {
 	mapping := c.find(table, address, port)
-	if mapping == nil || !mapping.isVirtual || mapping.portID == portID {
+	if mapping == nil || mapping.virtualIPID == 0 || mapping.portID == portID {
 		return mapping
 	}
 	view, _ := table.FindMapping(address.ToAddr(), port)
-	c.uncached.set(&view, portID)
-	return &c.uncached
+	if c.uncached.set(&view, portID); c.uncached.portID == 0 {
+		return &c.uncached
+	}
+	c.uncached.tableRevision = table.Revision()
+	*mapping = c.uncached // The next packet is probably for the same target.
+	return mapping
 }
 
 // findForFragment is find for a fragment. Every gateway selects the same block of a shared address for all fragments of a datagram.

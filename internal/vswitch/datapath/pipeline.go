@@ -76,6 +76,9 @@ func (w *worker) processFrame(f *frame) {
 			return
 		}
 	}
+	if f.header.Protocol == packet.ProtocolVRRP && f.origin.DestinationPortID == 0 {
+		w.recordAdvertisement(f)
+	}
 	result := w.lookUpFlow(f, &f.header.Tuple)
 	if result.NextHop != flowtable.NextHopEndpoint {
 		w.handleUnforwardedFrame(f, result)
@@ -95,6 +98,9 @@ func (w *worker) lookUpFlow(f *frame, tuple *packet.Tuple) *flowcache.Result {
 		w.counters.add(cacheHits, 1)
 	} else {
 		w.counters.add(cacheMisses, 1)
+	}
+	if result.NextHop == flowtable.NextHopVirtualIP {
+		return w.lookUpOwnerFlow(&key, result)
 	}
 	return result
 }

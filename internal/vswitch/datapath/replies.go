@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"errors"
+	"net/netip"
 
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
@@ -13,7 +14,7 @@ func (w *worker) handleNonIPv4(f *frame, err error) {
 	switch {
 	case errors.Is(err, packet.ErrARP) && !f.origin.IsTunnel:
 		request := w.newGatewayRequest(f)
-		if !w.sendReply(f, request.AnswerARP(w.replyBuffer)) {
+		if !w.recordARP(f) && !w.sendReply(f, request.AnswerARP(w.replyBuffer)) {
 			w.counters.add(dropUnansweredARP, 1)
 		}
 	case errors.Is(err, packet.ErrIPv6):
@@ -29,6 +30,14 @@ func (w *worker) handleNonIPv4(f *frame, err error) {
 
 // handleUnforwardedFrame answers or drops a frame whose next hop is no endpoint.
 func (w *worker) handleUnforwardedFrame(f *frame, result *flowcache.Result) {
+	switch result.NextHop {
+	case flowtable.NextHopVirtualIP:
+		w.holdFrame(f, result.DestinationPortID, netip.Addr{})
+		return
+	case flowtable.NextHopCandidates:
+		w.copyToCandidates(f)
+		return
+	}
 	w.trackUndeliverableFrame(f)
 	request := w.newGatewayRequest(f)
 	if result.NextHop != flowtable.NextHopService || !w.sendReply(f, request.AnswerIPv4(w.replyBuffer, &f.header)) {

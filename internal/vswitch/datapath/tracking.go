@@ -152,10 +152,14 @@ func (w *worker) applyVerdict(f *frame, result *flowcache.Result, verdict conntr
 // its source on a tracked connection that the current table allows.
 func (w *worker) evaluateICMPError(f *frame) conntrack.Verdict {
 	quoted, ok := f.header.ParseQuoted(f.data)
-	if !ok || quoted.SourceIP != f.header.DestinationIP || quoted.DestinationIP != f.header.SourceIP {
+	if !ok || quoted.SourceIP != f.header.DestinationIP {
 		return conntrack.Denied
 	}
+	// A next hop, and any router behind it, may report on the packets that it took.
 	tuple := quoted.Reverse()
+	if quoted.DestinationIP != f.header.SourceIP && !w.lookUpFlow(f, &tuple).IsSourceRouted {
+		return conntrack.Denied
+	}
 	return w.evaluateQuotedPacket(f, &tuple, quoted.ICMPType)
 }
 
@@ -199,7 +203,10 @@ func (w *worker) trackLaterFragment(f *frame, result *flowcache.Result) {
 		return
 	}
 	f.header.Transport = first.Transport
-	result = w.lookUpFlow(f, &f.header.Tuple)
+	if result = w.lookUpFlow(f, &f.header.Tuple); result.NextHop != flowtable.NextHopEndpoint {
+		w.counters.addTableDrop(result.Drop) // A virtual IP has lost its owner since the last lookup.
+		return
+	}
 	verdict := first.Verdict
 	switch {
 	case verdict.IsRefusal():

@@ -25,6 +25,7 @@ func (d *Datapath) openUnderlay() (err error) {
 		Address: config.TunnelAddress, HolderPath: config.TunnelHolderPath, StoredSocket: d.storedFiles[underlay.DescriptorName],
 		HasPrivilegedSourcePorts: config.HasPrivilegedTunnelPort(), HasGuests: config.EnableTAP, WorkerCount: config.WorkerCount,
 		MTU: config.UnderlayMTU, Devices: config.UnderlayDevices, ClusterTag: d.clusterTag, Logger: config.Logger,
+		OnValueChange: func(virtualIPID uint64) { d.ownership.HandleChange(virtualIPID) },
 	})
 	delete(d.storedFiles, underlay.DescriptorName)
 	return err

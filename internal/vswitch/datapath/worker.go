@@ -24,6 +24,7 @@ const minWakeInterval = time.Millisecond
 // A worker forwards the packets of one tunnel socket and some TAP devices.
 type worker struct {
 	workerTracking
+	workerOwnership
 	uplinkQueues
 	datapath     *Datapath
 	poller       *netio.Poller
@@ -73,6 +74,7 @@ func newWorker(d *Datapath, poller *netio.Poller, tunnelSocket *netio.Socket) (w
 		receiver: netio.NewReceiver(), observer: d.underlay.Monitor.NewObserver(),
 		cache: flowcache.New(flowCacheCapacity / d.config.WorkerCount),
 	}
+	w.owners, w.heldQueues = d.ownership.NewReader(), make(map[uint64]*heldQueue)
 	w.sources = newSourceTable(w.scheduler)
 	w.earlyFrames = make(map[earlyFrameKey]*earlyFrame)
 	w.tunnel = newGeneveTunnel(w, tunnelSocket)
@@ -111,6 +113,7 @@ func (w *worker) processBatch(tokens []uint64) (hasMore bool) {
 	w.state = w.datapath.publisher.acquire()
 	w.beginTracking()
 	w.timer.update()
+	w.serveVirtualIPs()
 	for _, token := range tokens {
 		switch token {
 		case tunnelToken:

@@ -12,6 +12,7 @@ import (
 type Origin struct {
 	SourcePortID uint64
 	// DestinationPortID and TunnelSource are set if IsTunnel, from the Geneve option and the outer header.
+	// For a local port's frame, DestinationPortID may select a candidate: see flowtable.Flow.
 	DestinationPortID uint64
 	TunnelSource      [4]byte
 	IsTunnel          bool
@@ -27,7 +28,7 @@ type Key struct {
 }
 
 // A Result is the part of a flowtable.Decision that forwarding needs.
-// Without flowtable.NextHopEndpoint, only NextHop and Drop are set.
+// Without flowtable.NextHopEndpoint, only NextHop and Drop are set, and DestinationPortID is the id of the virtual IP.
 type Result struct {
 	DestinationPortID uint64
 	SourceTenantID    uint64
@@ -42,7 +43,8 @@ type Result struct {
 	Drop             flowtable.DropReason
 	IsReverseAllowed bool
 	// IsToService is set if the deciding ingress rule names destination ports.
-	IsToService bool
+	IsToService    bool
+	IsSourceRouted bool
 
 	Translation flowtable.Translation
 	outputCount uint8
@@ -51,20 +53,20 @@ type Result struct {
 
 func decide(table *flowtable.Table, key *Key) (Result, flowtable.Dependencies) {
 	flow := newFlow(&key.Tuple)
-	flow.SourcePortID, flow.SourceMAC = key.SourcePortID, key.SourceMAC
+	flow.SourcePortID, flow.SourceMAC, flow.DestinationPortID = key.SourcePortID, key.SourceMAC, key.DestinationPortID
 	if key.IsTunnel {
-		flow.TunnelSource, flow.DestinationPortID = netip.AddrFrom4(key.TunnelSource), key.DestinationPortID
-		flow.IsTunnelPortUnprivileged = key.IsTunnelPortUnprivileged
+		flow.TunnelSource, flow.IsTunnelPortUnprivileged = netip.AddrFrom4(key.TunnelSource), key.IsTunnelPortUnprivileged
 	}
 	decision := table.Decide(&flow)
 	result := Result{NextHop: decision.NextHop, Drop: decision.Drop, IsReverseAllowed: decision.ReverseAllowed}
 	if result.NextHop != flowtable.NextHopEndpoint {
+		result.DestinationPortID = decision.VirtualIPID
 		return result, decision.Dependencies
 	}
 	source, destination := &decision.Source, &decision.Destination
 	result.DestinationPortID, result.Translation = destination.ID, decision.Translation
 	result.SourceTenantID = table.GetTenantID(cmp.Or(source.NetworkID, destination.NetworkID)) // Outside traffic is charged to its port.
-	result.IsToService = decision.Ingress.HasPortRange
+	result.IsToService, result.IsSourceRouted = decision.Ingress.HasPortRange, decision.IsSourceRouted
 	result.IsMigrating = source.BindingCount > 1 || destination.BindingCount > 1
 	result.setOutputs(table.HostID(), &key.Origin, destination)
 	return result, decision.Dependencies

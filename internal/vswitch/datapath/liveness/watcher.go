@@ -84,13 +84,7 @@ func (m *Monitor) ListValues(subjectID uint64) (values []Value) {
 	return values
 }
 
-// RefreshValues checks the sources that have a value for a subject, so that the value of a failed switch expires in 0.3 s.
-func (m *Monitor) RefreshValues(subjectID uint64) {
-	m.mutex.Lock()
-	defer m.unlock()
-	m.refreshValues(subjectID, nil)
-}
-
+// refreshValues checks the other sources that have a value for a subject, so that the value of a failed switch expires in 0.3 s.
 func (m *Monitor) refreshValues(subjectID uint64, excluded *peer) {
 	for _, w := range m.watches[subjectID] {
 		if w.peer != excluded && w.value != 0 && w.peer.sentAttemptCount == 0 {

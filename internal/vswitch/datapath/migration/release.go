@@ -88,7 +88,10 @@ func (r *Replicator) restoreDepartures() {
 			continue
 		}
 		destination, isDestinationLocal := r.table.GetLocalEndpoint(key.DestinationPortID)
-		source, _ := r.table.FindEndpoint(destination.NetworkID, key.SourceIP.ToAddr())
+		source, found := r.table.FindSender(key.DestinationPortID, key.SourcePortID, key.SourceIP.ToAddr())
+		if !found {
+			source, _ = r.table.FindEndpoint(destination.NetworkID, key.SourceIP.ToAddr())
+		}
 		previous, _ := source.GetPreviousBinding()
 		_, earlier := source.GetMoves()
 		wasLocal := slices.ContainsFunc(append(earlier, previous), func(b flowtable.Binding) bool { return b.HostID == r.table.HostID() })

@@ -354,7 +354,7 @@ func GetInitiatorTenantID(table *flowtable.Table, key *conntrack.Key) uint64 {
 		if flowtable.IsOutsideID(key.SourcePortID) {
 			return table.GetTenantID(destination.NetworkID)
 		}
-		source, _ = table.FindEndpoint(destination.NetworkID, key.SourceIP.ToAddr())
+		source, _ = table.FindSender(key.DestinationPortID, key.SourcePortID, key.SourceIP.ToAddr())
 	}
 	if source.ID != key.SourcePortID {
 		return conntrack.UnknownTenantID

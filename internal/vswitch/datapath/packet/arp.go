@@ -7,26 +7,36 @@ const (
 	arpReplyPrefix   = 0x0001_0800_06_04_0002
 )
 
-// An ARPRequest asks for the MAC of TargetIP.
-type ARPRequest struct {
+// An ARP message asks for the MAC of TargetIP, or tells TargetIP that of SenderIP.
+type ARP struct {
+	IsReply            bool
 	SenderMAC          [6]byte
 	SenderIP, TargetIP [4]byte
 }
 
-// ParseARPRequest parses a frame for which Header.Parse returned ErrARP.
-// It returns false for replies and malformed frames.
-func ParseARPRequest(frame []byte) (ARPRequest, bool) {
+// ParseARP parses a frame for which Header.Parse returned ErrARP. It returns false for a malformed frame.
+func ParseARP(frame []byte) (ARP, bool) {
 	arp := frame[EthernetHeaderSize:]
-	if len(arp) < arpSize || byteOrder.Uint64(arp) != arpRequestPrefix {
-		return ARPRequest{}, false
+	if len(arp) < arpSize || byteOrder.Uint64(arp) != arpRequestPrefix && byteOrder.Uint64(arp) != arpReplyPrefix {
+		return ARP{}, false
 	}
-	return ARPRequest{SenderMAC: [6]byte(arp[8:]), SenderIP: [4]byte(arp[14:]), TargetIP: [4]byte(arp[24:])}, true
+	return ARP{
+		IsReply: byteOrder.Uint64(arp) == arpReplyPrefix, SenderMAC: [6]byte(arp[8:]), SenderIP: [4]byte(arp[14:]), TargetIP: [4]byte(arp[24:]),
+	}, true
 }
 
-// AppendReply appends the frame that answers r with targetMAC.
-func (r *ARPRequest) AppendReply(buffer []byte, targetMAC [6]byte) []byte {
-	buffer = appendEthernetHeader(buffer, targetMAC, r.SenderMAC, etherTypeARP)
-	buffer = byteOrder.AppendUint64(buffer, arpReplyPrefix)
-	buffer = append(append(buffer, targetMAC[:]...), r.TargetIP[:]...)
-	return append(append(buffer, r.SenderMAC[:]...), r.SenderIP[:]...)
+// AppendFrame appends a as a frame for targetMAC.
+func (a ARP) AppendFrame(buffer []byte, targetMAC [6]byte) []byte {
+	prefix := uint64(arpRequestPrefix)
+	if a.IsReply {
+		prefix = arpReplyPrefix
+	}
+	buffer = byteOrder.AppendUint64(appendEthernetHeader(buffer, a.SenderMAC, targetMAC, etherTypeARP), prefix)
+	buffer = append(append(buffer, a.SenderMAC[:]...), a.SenderIP[:]...)
+	return append(append(buffer, targetMAC[:]...), a.TargetIP[:]...)
+}
+
+// AppendReply appends the frame that answers the request a with targetMAC.
+func (a ARP) AppendReply(buffer []byte, targetMAC [6]byte) []byte {
+	return ARP{IsReply: true, SenderMAC: targetMAC, SenderIP: a.TargetIP, TargetIP: a.SenderIP}.AppendFrame(buffer, a.SenderMAC)
 }

@@ -23,9 +23,9 @@ type Request struct {
 
 // AnswerARP appends the reply to an ARP frame to buffer, or returns nil.
 func (r *Request) AnswerARP(buffer []byte) []byte {
-	arp, isRequest := packet.ParseARPRequest(r.Frame)
+	arp, isWellFormed := packet.ParseARP(r.Frame)
 	sender, isValid := r.getSender()
-	if !isRequest || !isValid || arp.SenderMAC != sender.MAC {
+	if !isWellFormed || arp.IsReply || !isValid || arp.SenderMAC != sender.MAC {
 		return nil
 	}
 	// A reply for the sender's own address would fail its duplicate address detection.
@@ -33,10 +33,36 @@ func (r *Request) AnswerARP(buffer []byte) []byte {
 	if found && target.ID != sender.ID && target.NetworkID == sender.NetworkID {
 		return arp.AppendReply(buffer, target.MAC)
 	}
-	if r.Table.IsGateway(sender.NetworkID, netip.AddrFrom4(arp.TargetIP)) {
+	// A virtual IP has the gateway's MAC, so that no failover makes a cache entry stale. A candidate may test whether it is free.
+	virtualIPID, isCandidate := r.Table.FindVirtualIP(&sender, netip.AddrFrom4(arp.TargetIP))
+	isConflictTest := arp.SenderIP == [4]byte{} || arp.SenderIP == arp.TargetIP
+	if virtualIPID != 0 && (!isCandidate || !isConflictTest) || r.Table.IsGateway(sender.NetworkID, netip.AddrFrom4(arp.TargetIP)) {
 		return arp.AppendReply(buffer, flowtable.GatewayMAC)
 	}
 	return nil
+}
+
+// AppendPoll appends the gateway's ARP request for address to buffer, or returns nil. It needs no Frame.
+func (r *Request) AppendPoll(buffer []byte, address netip.Addr) []byte {
+	port, _ := r.Table.GetLocalEndpoint(r.PortID)
+	gatewayIP, found := r.findGatewayIP(&port, address)
+	if !found || port.Disabled {
+		return nil
+	}
+	return packet.ARP{SenderMAC: flowtable.GatewayMAC, SenderIP: gatewayIP, TargetIP: address.As4()}.AppendFrame(buffer, port.MAC)
+}
+
+// findGatewayIP returns the gateway of the subnet that has address or, for a routed address, of the network's first one.
+func (r *Request) findGatewayIP(port *flowtable.Endpoint, address netip.Addr) (gatewayIP [4]byte, found bool) {
+	network, _ := r.Table.GetNetwork(port.NetworkID)
+	subnet, found := flowtable.FindSubnet(&network, address)
+	if !found && len(network.CIDRs) > 0 {
+		subnet = network.CIDRs[0]
+	}
+	if !subnet.Addr().Is4() {
+		return gatewayIP, false
+	}
+	return flowtable.GetGatewayIP(subnet).As4(), true
 }
 
 // AnswerIPv4 appends the reply to the frame that header describes to buffer, or returns nil. The frame's next hop must be flowtable.NextHopService.
@@ -51,10 +77,11 @@ func (r *Request) AnswerIPv4(buffer []byte, header *packet.Header) []byte {
 		return nil
 	}
 	transport := r.Frame[header.TransportOffset:header.End]
+	isSourcePermitted, _ := r.Table.CheckSourceIP(&sender, header.SourceIP.ToAddr())
 	switch {
 	case isDHCP:
 		return r.answerDHCP(buffer, transport[packet.UDPHeaderSize:])
-	case header.DestinationIP != packet.MapIPv4(broadcastIP) && sender.HasAddress(header.SourceIP.ToAddr()):
+	case header.DestinationIP != packet.MapIPv4(broadcastIP) && isSourcePermitted:
 		addresses := packet.Addresses{
 			SourceMAC: flowtable.GatewayMAC, DestinationMAC: sender.MAC,
 			SourceIP: header.DestinationIP.As4(), DestinationIP: header.SourceIP.As4(),
@@ -71,14 +98,13 @@ func (r *Request) AnswerOversized(buffer []byte, header *packet.Header) []byte {
 		return nil // RFC 1122, section 3.2.2.
 	}
 	sender, _ := r.getSender()
-	network, _ := r.Table.GetNetwork(sender.NetworkID)
-	subnet, found := flowtable.FindSubnet(&network, header.SourceIP.ToAddr())
+	gatewayIP, found := r.findGatewayIP(&sender, header.SourceIP.ToAddr())
 	if !found {
 		return nil
 	}
 	addresses := packet.Addresses{
 		SourceMAC: flowtable.GatewayMAC, DestinationMAC: sender.MAC,
-		SourceIP: flowtable.GetGatewayIP(subnet).As4(), DestinationIP: header.SourceIP.As4(),
+		SourceIP: gatewayIP, DestinationIP: header.SourceIP.As4(),
 	}
 	return addresses.AppendFragmentationNeeded(buffer, r.Frame, header, r.MaxMTU)
 }
