@@ -53,6 +53,12 @@ func (f *fixture) createTenants() {
 				Name: tenant + "-port", Network: tenant + "-network", Host: hostName, Groups: []string{tenant + "-group"},
 			}},
 			client.Operation{Type: client.OperationPublicIPCreate, Tenant: tenant, PublicIP: &client.PublicIP{Name: tenant + "-public_ip"}},
+			client.Operation{Type: client.OperationVirtualIPPut, Tenant: tenant, VirtualIP: &client.VirtualIP{
+				Name: tenant + "-virtual_ip", Network: tenant + "-network", IP: "10.0.0.200", Ports: []string{},
+			}},
+			client.Operation{Type: client.OperationRoutePut, Tenant: tenant, Route: &client.Route{
+				Name: tenant + "-route", Network: tenant + "-network", DestinationCIDR: "192.168.0.0/16", NextHop: client.NextHop{Blackhole: true},
+			}},
 			newRulePut(tenant, tenant+"-rule", client.ActionAllow))
 	}
 	f.tokens = map[string]string{

@@ -35,18 +35,6 @@ func (s *State) verifyHosts(hostIDs []uint64) {
 	s.metadata.UnverifiedHostIDs = remaining
 }
 
-// iterateHolders yields the hosts that may hold the segment of a network. It may repeat one.
-func (s *State) iterateHolders(networkID uint64) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for _, interval := range s.GetSpan(networkID).Closed {
-			if !yield(interval.HostID) {
-				return
-			}
-		}
-		s.SpanHosts(networkID)(yield)
-	}
-}
-
 // checkSwitchesUpgraded refuses feature while one of hostIDs may run a switch of release 0.3.0, unless that host is fenced.
 func (t *transaction) checkSwitchesUpgraded(field, feature string, hostIDs iter.Seq[uint64]) *Error {
 	if observe(t.State, readKey{subject: "verification of all hosts"}, func(s *State) bool { return len(s.metadata.UnverifiedHostIDs) == 0 }) {
