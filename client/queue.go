@@ -30,6 +30,10 @@ type QueueOptions struct {
 	Wait time.Duration
 	// MaxPendingSize is the memory, in bytes, of the submissions without a result at which Submit blocks. Default 64 MiB.
 	MaxPendingSize int64
+	// PrioritizeRevocations lets a transaction that only deletes rules or peerings pass its tenant's delayed creations and moves of
+	// ports, as in the scale-out of a congested network. The final state is the same. It is off by default, because a tenant's versions
+	// then no longer follow the order of submission. Turn it on unless the program relies on that (journal/batch-window.md).
+	PrioritizeRevocations bool
 }
 
 // A Queue commits transactions in the order of their submission, each at most once, and many per round trip. A transaction
@@ -99,7 +103,7 @@ func (q *Queue) Submit(ctx context.Context, operations ...Operation) (*Submissio
 		return nil, fmt.Errorf("encode transaction: %w", err)
 	}
 	s := &Submission{
-		encoded: encoded, keys: ListOrderingKeys(operations), releaseTimeout: getReleaseTimeout(operations),
+		encoded: encoded, keys: q.listKeys(operations), releaseTimeout: getReleaseTimeout(operations),
 		memorySize: min(int64(submissionBaseSize+len(encoded)), q.options.MaxPendingSize),
 		committed:  make(chan struct{}), finished: make(chan struct{}),
 	}

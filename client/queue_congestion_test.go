@@ -53,3 +53,39 @@ func TestCongestedTenantIsSlowedWithoutDelayingOthers(t *testing.T) {
 		require.WithinRange(t, time.Now(), endTime, endTime.Add(refusalRetryDelay+20*time.Millisecond))
 	})
 }
+
+func TestRevocationPassesOnlyTheGrowthOfItsCongestedTenant(t *testing.T) {
+	const portCount = 400
+	for _, isPrioritized := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var version uint64
+			queue := newScriptedQueue(t, QueueOptions{PrioritizeRevocations: isPrioritized}, func(_ context.Context, batch Batch) *http.Response {
+				var body BatchResults
+				for _, transaction := range batch.Transactions {
+					version++
+					body.Results = append(body.Results, BatchResult{Version: version, Congested: transaction.Operations[0].Type == OperationPortCreate})
+				}
+				encoded, err := json.Marshal(body)
+				assert.NoError(t, err)
+				return newResponse(http.StatusOK, string(encoded))
+			})
+			submit := func(operationType string) *Submission {
+				submission, err := queue.Submit(t.Context(), Operation{Type: operationType, Tenant: "a"})
+				require.NoError(t, err)
+				return submission
+			}
+			for range portCount {
+				submit(OperationPortCreate)
+			}
+			time.Sleep(150 * time.Millisecond)
+			var versions []uint64
+			for _, submission := range []*Submission{submit(OperationRuleDelete), submit(OperationRulePut), submit(OperationRuleDelete)} {
+				actual, err := submission.WaitForVersion(t.Context())
+				require.NoError(t, err)
+				versions = append(versions, actual)
+			}
+			require.Equal(t, isPrioritized, versions[0] < portCount)
+			require.Equal(t, []uint64{portCount + 2, portCount + 3}, versions[1:])
+		})
+	}
+}
