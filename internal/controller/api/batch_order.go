@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"norvale.example/fabric/internal/controller/intent"
@@ -17,8 +16,6 @@ const predecessorTimeout = 250 * time.Millisecond
 type batchOrder struct {
 	mutex    sync.Mutex
 	sessions map[sessionKey]*sessionProgress // Those with a request in progress.
-	// window caches State.GetSessionWindow once that is positive. The feature level never decreases.
-	window atomic.Int64
 }
 
 // A sessionKey includes the owner, so that nobody else can delay or release a session's batches.
@@ -113,12 +110,4 @@ func (s *server) waitForAppliedBatch(ctx context.Context, r *request, body *batc
 			return isApplied
 		}
 	}
-}
-
-// getSessionWindow avoids the state's lock, for which a response would wait until the applier has finished the next batch.
-func (s *server) getSessionWindow() int {
-	if s.batchOrder.window.Load() == 0 {
-		s.Replica.ReadLocal(func(state *intent.State) { s.batchOrder.window.Store(int64(state.GetSessionWindow())) })
-	}
-	return int(s.batchOrder.window.Load())
 }

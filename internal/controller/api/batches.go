@@ -79,7 +79,7 @@ func (s *server) commitBatch(r *request, body *batchBody) (response client.Batch
 		return response, err
 	}
 	s.setRoleHeader(r.writer)
-	response.Window = s.getSessionWindow()
+	response.Window = intent.GetSessionWindow(s.Replica.GetSummary().FeatureLevel)
 	response.Results = make([]client.BatchResult, len(outcomes))
 	for index, outcome := range outcomes {
 		response.Results[index].Version = outcome.Version

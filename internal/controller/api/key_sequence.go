@@ -4,7 +4,6 @@ import (
 	"strconv"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/controller/intent"
 )
 
 // maxKeySequenceLag is below the lag at which Apply refuses a command, which would mark its tenant as flooding.
@@ -17,9 +16,7 @@ var errStaleKeySequence = newProblem(codeRateLimited,
 // setKeySequenceHeader answers a request that has the header with its current value.
 func (s *server) setKeySequenceHeader(r *request) {
 	if r.Header.Get(client.KeySequenceHeader) != "" {
-		s.Replica.ReadLocal(func(state *intent.State) {
-			r.writer.Header().Set(client.KeySequenceHeader, strconv.FormatUint(state.GetNextKeySequence(), 10))
-		})
+		r.writer.Header().Set(client.KeySequenceHeader, strconv.FormatUint(s.Replica.GetSummary().NextKeySequence, 10))
 	}
 }
 

@@ -184,8 +184,8 @@ func (s *State) GetSessionSequence(actor Actor, sessionID string) (sequence uint
 }
 
 // GetSessionWindow returns the number of batches that a session may have in flight, or 0 if no batch may have a predecessor.
-func (s *State) GetSessionWindow() int {
-	if !s.HasLevel(Level4) {
+func GetSessionWindow(featureLevel int) int {
+	if featureLevel < Level4 {
 		return 0
 	}
 	return idempotency.SessionWindow

@@ -30,7 +30,7 @@ func (r *Replica) handleFeatureLevelCall(context.Context, string, []byte) ([]byt
 // encodeCommand returns command in the log format of the committed feature level, or the intent.Error of its refusal. The
 // level of a loaded state may be stale, but is never too high, so only a refusal for the level needs a current state.
 func (r *Replica) encodeCommand(ctx context.Context, command *intent.Command) ([]byte, error) {
-	if r.Version() == 0 || command.NeedsHigherLevel(r.getLocalFeatureLevel()) {
+	if r.GetSummary().Version == 0 || command.NeedsHigherLevel(r.getLocalFeatureLevel()) {
 		if err := r.node.WaitCurrent(ctx); err != nil {
 			return nil, err
 		}
@@ -41,13 +41,11 @@ func (r *Replica) encodeCommand(ctx context.Context, command *intent.Command) ([
 // waitForRaise returns nil once the state is not replay-only.
 func (r *Replica) waitForRaise(ctx context.Context) error {
 	for {
-		r.mutex.RLock()
-		isReplayOnly, version := r.state.IsReplayOnly(), r.state.Version()
-		r.mutex.RUnlock()
-		if !isReplayOnly {
+		summary := r.GetSummary()
+		if summary.FeatureLevel >= intent.MinFeatureLevel {
 			return nil
 		}
-		if r.WaitForVersion(ctx, version+1) != nil {
+		if r.WaitForVersion(ctx, summary.Version+1) != nil {
 			return errReplayOnly
 		}
 	}
@@ -91,10 +89,7 @@ func (r *Replica) raiseReplayOnlyState(ctx context.Context) {
 	}
 }
 
-func (r *Replica) getLocalFeatureLevel() (featureLevel int) {
-	r.ReadLocal(func(state *intent.State) { featureLevel = state.FeatureLevel() })
-	return featureLevel
-}
+func (r *Replica) getLocalFeatureLevel() int { return r.GetSummary().FeatureLevel }
 
 // CheckFeatureLevel returns an intent.Error unless every replica, and every connected switch, supports
 // level. A switch that connects later keeps its table. A committed level needs no check, so the retry of a raise

@@ -87,6 +87,7 @@ type Replica struct {
 	publisher       publisher
 	commitProof     []byte        // Of the state's version.
 	versionChanged  chan struct{} // Closed and replaced when the version rises.
+	summary         atomic.Pointer[StateSummary]
 }
 
 // Open locks the data directory. The replica answers nothing before Run.

@@ -60,6 +60,7 @@ func (m stateMachine) installState(position consensus.Position, state *intent.St
 	m.state, m.compiler = state, compiled
 	m.stateGeneration++
 	m.discardStoredHistory()
+	m.publishSummary()
 	m.machines.observeState()
 	// The streams close first, because their acknowledgments could belong to another history.
 	m.reconciler.ResyncAll(errSnapshotInstalled)

@@ -48,6 +48,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 			recorder.addPrune(command.Prune)
 		}
 	}
+	m.publishSummary()
 	m.machines.observeState()
 	m.discardStoredHistory()
 	if level := m.state.FeatureLevel(); level != previousLevel {
@@ -91,9 +92,6 @@ func (m stateMachine) announceVersion(position consensus.Position) {
 	history := m.state.HashChain()
 	m.tracker.SetHistory(history)
 	m.commitProof = m.commitProofs.encodeClaim(commitProofClaim{position, history.Version(), history.GetLastHash()}, m.state.HasLevel(intent.Level4))
-	if m.state.HasLevel(intent.Level4) {
-		m.node.EnableLevel4()
-	}
 	close(m.versionChanged)
 	m.versionChanged = make(chan struct{})
 }
