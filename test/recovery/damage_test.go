@@ -69,9 +69,15 @@ func TestDamageToOnlyOtherHolderLosesNoCommit(t *testing.T) {
 		clear(log[findRevocationSector(log):])
 		return log
 	}
+	zeroEarlierRecordToo := func(log []byte) []byte {
+		clear(log[findRevocationSector(log)-sectorSize:])
+		return log
+	}
 	erase := func([]byte) []byte { return nil }
+	const restorableCase = "zeroed log end" // If it destroys only the last record, the end mark has a copy.
 	for name, changes := range map[string]map[string]func([]byte) []byte{
-		"zeroed log end":             {logPattern: zeroLogEnd},
+		restorableCase:               {logPattern: zeroLogEnd},
+		"several zeroed records":     {logPattern: zeroEarlierRecordToo},
 		"truncated log and end mark": {logPattern: truncateLog, endMarkPattern: erase},
 		"truncated snapshot":         {"state/snapshot": erase},
 	} {
@@ -86,7 +92,14 @@ func TestDamageToOnlyOtherHolderLosesNoCommit(t *testing.T) {
 			}
 
 			require.NoError(t, errors.Join(os.Truncate(damaged.LogFile, 0), damaged.Start(), lagging.Start()))
-			f.waitForLog(damaged.Node, `"role":"joining"`)
+			const joining, current = `"role":"joining"`, "replica is current"
+			f.waitForLog(damaged.Node, joining, current)
+			log, err := os.ReadFile(damaged.LogFile)
+			require.NoError(t, err)
+			if bytes.Contains(log, []byte(current)) {
+				require.Equal(t, restorableCase, name)
+				f.requireRevocation(lagging)
+			}
 			require.NoError(t, holder.Start())
 			f.requireRevocationOnAllReplicas()
 		})
