@@ -1,4 +1,4 @@
-.PHONY: benchmark-enforcement benchmark-roofline
+.PHONY: benchmark-enforcement benchmark-roofline benchmark-state
 
 # ROWS selects rows of docs/performance.md by name. The default is all of them. The script lists its further variables.
 benchmark-enforcement: build
@@ -14,3 +14,7 @@ ifdef PROFILE
 else
 	out/roofline -directory out
 endif
+
+# Three replicas without switches hold the region's state: its load, the rate of commits, a restart and a join.
+benchmark-state: build
+	go run ./benchmarks/state -scale $(or $(SCALE),1)

@@ -146,6 +146,22 @@ func (cluster *Cluster) startReplica(ctx context.Context, replica *Replica) erro
 	return replica.Start()
 }
 
+// AddVoter joins a further replica to a cluster of one machine without relays, and waits until it is a voter.
+func (cluster *Cluster) AddVoter(ctx context.Context) error {
+	if cluster.layout.isSharded() || len(cluster.Relays) > 0 {
+		return errors.New("cannot add a voter to a cluster with shards or relays")
+	}
+	cluster.config.ReplicaCount++
+	replica, err := cluster.defineReplica()
+	if err == nil {
+		err = cluster.startReplica(ctx, replica)
+	}
+	if err != nil {
+		return err
+	}
+	return cluster.WaitForVoters(ctx, replica)
+}
+
 // WaitForVoters waits until each of replicas has a quorum and knows that it is a voter. A relay must be current instead.
 func (cluster *Cluster) WaitForVoters(ctx context.Context, replicas ...*Replica) error {
 	var nodes []*Node

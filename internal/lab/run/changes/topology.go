@@ -13,17 +13,18 @@ import (
 )
 
 const (
-	operationsPerLoadTransaction = 2000
-	// maxConcurrentLoads lets the encoding, the commit and the reads of different tenants overlap.
-	maxConcurrentLoads = 8
+	// OperationsPerLoadTransaction is the size of the transactions that load a topology.
+	OperationsPerLoadTransaction = 2000
+	// MaxConcurrentLoads lets the encoding, the commit and the reads of different tenants overlap.
+	MaxConcurrentLoads = 8
 )
 
 // LoadTopology commits the topology and reads the identities of its ports.
 func (driver *Driver) LoadTopology(ctx context.Context) error {
 	topology := &driver.config.Plan.Workload.Topology
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentLoads)
-	for _, tenants := range groupTenants(topology.Tenants) {
+	group.SetLimit(MaxConcurrentLoads)
+	for _, tenants := range GroupTenants(topology.Tenants) {
 		group.Go(func() error { return driver.loadTenants(groupContext, tenants) })
 	}
 	if err := group.Wait(); err != nil {
@@ -38,12 +39,12 @@ func (driver *Driver) LoadTopology(ctx context.Context) error {
 	return driver.publishIdentities(driver.config.Plan.Topology.CreatedPorts)
 }
 
-// groupTenants divides tenants into groups that fit one transaction, except for a tenant that alone does not.
-func groupTenants(tenants []workload.Tenant) (groups [][]workload.Tenant) {
+// GroupTenants divides tenants into groups that fit one transaction, except for a tenant that alone does not.
+func GroupTenants(tenants []workload.Tenant) (groups [][]workload.Tenant) {
 	operationCount := 0
 	for index, tenant := range tenants {
 		size := 2 + len(tenant.Ports) + len(tenant.Rules) // With the tenant's creation and its token.
-		if index == 0 || operationCount+size > operationsPerLoadTransaction {
+		if index == 0 || operationCount+size > OperationsPerLoadTransaction {
 			groups, operationCount = append(groups, nil), 0
 		}
 		groups[len(groups)-1] = append(groups[len(groups)-1], tenant)
@@ -69,7 +70,7 @@ func (driver *Driver) loadTenants(ctx context.Context, tenants []workload.Tenant
 // loadOperations commits operations in order, and returns the version that created each port.
 func (driver *Driver) loadOperations(ctx context.Context, operations []client.Operation) (map[portName]uint64, error) {
 	creationVersions := map[portName]uint64{}
-	for chunk := range slices.Chunk(operations, operationsPerLoadTransaction) {
+	for chunk := range slices.Chunk(operations, OperationsPerLoadTransaction) {
 		version, err := driver.commitRequired(ctx, history.NoEvent, chunk)
 		if err != nil {
 			return nil, fmt.Errorf("load topology: %w", err)
