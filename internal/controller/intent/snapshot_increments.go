@@ -6,7 +6,9 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -74,29 +76,25 @@ func (s *State) captureSectionChanges(section snapshotSection) sectionChanges {
 	return changes
 }
 
+// incrementBuffers is the memory that one call of Increment.Encode leaves to the next. It would be a third of all that a change allocates.
+type incrementBuffers struct {
+	removals, additions []byte
+	// removed holds the messages that the current section has lost, and uncanceledCounts how often it has not gained each again.
+	removed          []byte
+	uncanceledCounts map[string]int
+}
+
+var incrementBufferPool = sync.Pool{New: func() any { return &incrementBuffers{uncanceledCounts: map[string]int{}} }}
+
 // Encode may run concurrently with any method of the State.
 func (i *Increment) Encode(writer io.Writer) error {
-	removals, additions := []byte(incrementMagic), []byte(nil)
+	buffers := incrementBufferPool.Get().(*incrementBuffers)
+	defer incrementBufferPool.Put(buffers)
+	buffers.removals, buffers.additions = append(buffers.removals[:0], incrementMagic...), buffers.additions[:0]
 	for index, changes := range i.sections {
-		number := snapshotSections[index].number
-		removed, added := encodeElements(number, changes.removed), encodeElements(number, changes.added)
-		netCounts := make(map[string]int, len(removed)+len(added))
-		for _, element := range added {
-			netCounts[element]++
-		}
-		for _, element := range removed {
-			if netCounts[element]--; netCounts[element] < 0 {
-				removals = append(removals, element...)
-			}
-		}
-		for _, element := range added {
-			if netCounts[element] > 0 {
-				netCounts[element]--
-				additions = append(additions, element...)
-			}
-		}
+		buffers.addSection(snapshotSections[index].number, changes)
 	}
-	for _, body := range [][]byte{removals, additions} {
+	for _, body := range [][]byte{buffers.removals, buffers.additions} {
 		if _, err := writer.Write(appendElement(body, endSectionNumber, &storedpb.End{})); err != nil {
 			return fmt.Errorf("encode intent increment: %w", err)
 		}
@@ -104,13 +102,39 @@ func (i *Increment) Encode(writer io.Writer) error {
 	return nil
 }
 
-func encodeElements(number protowire.Number, messages iter.Seq[record.Message]) (elements []string) {
-	var buffer []byte
-	for message := range messages {
-		buffer = appendElement(buffer[:0], number, message)
-		elements = append(elements, string(buffer))
+// addSection omits each pair of an equal removal and addition.
+func (b *incrementBuffers) addSection(number protowire.Number, changes sectionChanges) {
+	b.removed = b.removed[:0]
+	for message := range changes.removed {
+		b.removed = appendElement(b.removed, number, message)
 	}
-	return elements
+	defer clear(b.uncanceledCounts) // Its keys share b.removed.
+	iterateRemoved := func(yield func(element string) bool) {
+		for rest := b.removed; len(rest) > 0; {
+			_, _, size := protowire.ConsumeField(rest)
+			element := unsafe.String(&rest[0], size)
+			if rest = rest[size:]; !yield(element) {
+				return
+			}
+		}
+	}
+	for element := range iterateRemoved {
+		b.uncanceledCounts[element]++
+	}
+	for message := range changes.added {
+		start := len(b.additions)
+		b.additions = appendElement(b.additions, number, message)
+		if element := b.additions[start:]; b.uncanceledCounts[string(element)] > 0 {
+			b.uncanceledCounts[string(element)]--
+			b.additions = b.additions[:start]
+		}
+	}
+	for element := range iterateRemoved {
+		if b.uncanceledCounts[element] > 0 {
+			b.uncanceledCounts[element]--
+			b.removals = append(b.removals, element...)
+		}
+	}
 }
 
 // splitIncrement returns the blocks of an encoded increment.
