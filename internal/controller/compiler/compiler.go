@@ -12,9 +12,9 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"norvale.example/fabric/internal/controller/intent"
-	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -23,6 +23,8 @@ import (
 type Compiler struct {
 	state    *intent.State
 	segments map[uint64]segment
+	// initialWorkerCount is the number of goroutines of startCompilation that still run.
+	initialWorkerCount atomic.Int32
 	// backgroundTask owns segments while it runs.
 	backgroundTask sync.WaitGroup
 }
@@ -30,6 +32,15 @@ type Compiler struct {
 type segment struct {
 	tenantID uint64
 	entries  *flowtable.EntrySet
+	initial  *initialSegment // It replaces entries until the network first changes.
+}
+
+// getEntries returns nil for the zero segment.
+func (s segment) getEntries() *flowtable.EntrySet {
+	if s.initial != nil {
+		return s.initial.compile()
+	}
+	return s.entries
 }
 
 // A SegmentChange is the effect of one version on one network.
@@ -43,26 +54,17 @@ type SegmentChange struct {
 	isDeleted bool
 }
 
-// New compiles state from scratch.
+// New returns the Compiler of a state that no Compiler has followed. It compiles the networks in the background (initial.go).
 func New(state *intent.State) *Compiler {
-	networks := slices.Collect(state.Networks())
-	sets := make([]*flowtable.EntrySet, len(networks))
-	const taskCount = 64
-	_ = collection.RunParallel(min(taskCount, len(networks)), func(task int) error {
-		var entries []flowtable.Entry
-		for index := task; index < len(networks); index += taskCount {
-			entries = appendAllEntries(entries[:0], state, networks[index])
-			sets[index] = flowtable.BuildEntrySet(networks[index].ID, entries)
-		}
-		return nil
-	})
-	c := &Compiler{state: state, segments: make(map[uint64]segment, len(networks))}
-	for index, network := range networks {
-		c.segments[network.ID] = segment{network.TenantID, sets[index]}
+	initial := listInitialSegments(state)
+	c := &Compiler{state: state, segments: make(map[uint64]segment, len(initial))}
+	for _, next := range initial {
+		c.segments[next.network.ID] = segment{tenantID: next.network.TenantID, initial: next}
 	}
 	for _, set := range buildProviderSegments(state) {
 		c.segments[set.NetworkID()] = segment{entries: set}
 	}
+	c.startCompilation(initial)
 	return c
 }
 
@@ -119,7 +121,7 @@ func (c *Compiler) readNetworkChange(result *SegmentChange, whole *intent.Change
 
 func (c *Compiler) getSegmentOrEmpty(networkID uint64) segment {
 	if existing, exists := c.segments[networkID]; exists {
-		return existing
+		return segment{tenantID: existing.tenantID, entries: existing.getEntries()}
 	}
 	return segment{entries: flowtable.NewEntrySet(networkID)}
 }
@@ -145,7 +147,7 @@ func (c *Compiler) updateSegment(change *SegmentChange) {
 	if change.isDeleted {
 		delete(c.segments, change.NetworkID)
 	} else {
-		c.segments[change.NetworkID] = segment{change.TenantID, change.Current}
+		c.segments[change.NetworkID] = segment{tenantID: change.TenantID, entries: change.Current}
 	}
 }
 
@@ -181,7 +183,7 @@ func (c *Compiler) listEntryChanges(
 // GetSegment returns the segment of a network, or nil if the network does not exist.
 func (c *Compiler) GetSegment(networkID uint64) *flowtable.EntrySet {
 	c.WaitForBackgroundTask()
-	return c.segments[networkID].entries
+	return c.segments[networkID].getEntries()
 }
 
 // ListSegments returns the target table of a host, in network id order.

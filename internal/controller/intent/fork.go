@@ -41,10 +41,9 @@ func (s *State) ForkTenant(name string) *State {
 	s.forkMutex.Lock()
 	defer s.forkMutex.Unlock()
 	outside := &State{shared: new(sharedTables), metadata: s.metadata, tableSize: s.tableSize, recordCounts: s.recordCounts}
-	tenant := &tenantIndex{Tenant: original.Tenant, tableSize: original.tableSize, revision: original.revision}
+	tenant := original.copyWithoutNetworks()
 	for _, kind := range recordKinds {
 		kind.copySharedTables(outside.shared, s.shared)
-		kind.copyTenantTables(tenant, original)
 	}
 	fork := &State{
 		metadata: s.metadata, tableSize: s.tableSize, recordCounts: s.recordCounts, tunnelMTUCounts: maps.Clone(s.tunnelMTUCounts),
@@ -56,16 +55,29 @@ func (s *State) ForkTenant(name string) *State {
 	}
 	fork.setTenantIndex(tenant)
 	for network := range collection.IterateValues(&original.networks) {
-		copied := &networkIndex{Network: network.Network, tenant: tenant, tableSize: network.tableSize}
-		for _, kind := range recordKinds {
-			kind.copyNetworkTables(copied, network)
-		}
+		copied := network.copyForTenant(tenant)
 		tenant.networks.Set(network.Name, copied)
 		fork.networksByID[network.ID] = copied
 		fork.spans.AddShared(s.spans.Share(network.ID))
 	}
 	fork.recordInitialReads(s)
 	return fork
+}
+
+func (t *tenantIndex) copyWithoutNetworks() *tenantIndex {
+	copied := &tenantIndex{Tenant: t.Tenant, tableSize: t.tableSize, revision: t.revision}
+	for _, kind := range recordKinds {
+		kind.copyTenantTables(copied, t)
+	}
+	return copied
+}
+
+func (n *networkIndex) copyForTenant(tenant *tenantIndex) *networkIndex {
+	copied := &networkIndex{Network: n.Network, tenant: tenant, tableSize: n.tableSize}
+	for _, kind := range recordKinds {
+		kind.copyNetworkTables(copied, n)
+	}
+	return copied
 }
 
 // recordInitialReads stores the values of origin that the fork s reads from its own fields, or that its outside lacks.

@@ -27,7 +27,7 @@ func (m stateMachine) CaptureIncrement() func(io.Writer) error {
 }
 
 func (m stateMachine) LoadSnapshot(position consensus.Position, snapshot io.Reader, increments ...[]byte) (install func(), err error) {
-	defer daemon.SuspendCollections()() // Most of what a load allocates stays live.
+	defer daemon.ExtendHeapGoal()() // A heap that grows from nothing would be collected a dozen times.
 	state, err := intent.DecodeSnapshot(snapshot, increments...)
 	if err != nil {
 		return nil, err

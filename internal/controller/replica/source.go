@@ -23,6 +23,10 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 		return err
 	}
 	s.mutex.RLock()
+	compileSegments := s.compiler.PlanCompilation(hostID)
+	s.mutex.RUnlock()
+	compileSegments()
+	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.state.IsReplayOnly() {
 		return errReplayOnly

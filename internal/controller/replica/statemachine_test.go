@@ -33,7 +33,7 @@ func newOfflineStateMachine(b *testing.B) stateMachine {
 	r := &Replica{commitProofs: newCommitProofCodec(authority), state: intent.NewState(), versionChanged: make(chan struct{})}
 	r.compiler, r.tracker, r.machines = compiler.New(r.state), enforcement.NewTracker(nil, nil), newMachineMonitor(r)
 	r.reconciler = reconciler.New(reconciler.Config{Source: offlineSource{}, Tracker: r.tracker, TLS: new(tls.Config)})
-	r.agreement = new(agreement.Monitor)
+	r.agreement, r.node = new(agreement.Monitor), new(consensus.Node)
 	r.publisher = publisher{r}
 	return stateMachine{r}
 }

@@ -12,9 +12,10 @@ const (
 	// A burst of requests is live during fewer than recentCollectionCount collections.
 	recentCollectionCount = 6
 	// The heap may always grow by minGCPercent, and by minHeapHeadroom bytes unless that exceeds defaultGCPercent.
-	defaultGCPercent = 100
-	minGCPercent     = 50
-	minHeapHeadroom  = 128 << 20
+	defaultGCPercent     = 100
+	minGCPercent         = 50
+	minHeapHeadroom      = 128 << 20
+	extendedHeapHeadroom = 1 << 30
 )
 
 // A heapHistory holds the live bytes of the latest collections.
@@ -27,12 +28,12 @@ func (h *heapHistory) recordCollection(liveSize int64) (gcPercent int) {
 	return int(min(max(100*headroom/max(liveSize, 1), minGCPercent), defaultGCPercent))
 }
 
-// heapGoal is the state of StabilizeHeapGoal and SuspendCollections.
+// heapGoal is the state of StabilizeHeapGoal and ExtendHeapGoal.
 var heapGoal struct {
 	sync.Mutex
-	isStabilized    bool
-	suspensionCount int
-	history         heapHistory
+	isStabilized   bool
+	extensionCount int
+	history        heapHistory
 }
 
 func readByteCount(name string) int64 {
@@ -50,26 +51,35 @@ func StabilizeHeapGoal() {
 	runAfterCollections(func() {
 		heapGoal.Lock()
 		defer heapGoal.Unlock()
-		if heapGoal.suspensionCount == 0 {
-			debug.SetGCPercent(heapGoal.history.recordCollection(readByteCount("/gc/heap/live:bytes")))
+		if liveSize := readByteCount("/gc/heap/live:bytes"); heapGoal.extensionCount == 0 {
+			debug.SetGCPercent(heapGoal.history.recordCollection(liveSize))
+		} else {
+			debug.SetGCPercent(getExtendedPercent(liveSize))
 		}
 	})
 }
 
-// SuspendCollections lets the heap grow without a collection until resume is called, unless it reaches GOMEMLIMIT. It does nothing
-// without StabilizeHeapGoal.
-func SuspendCollections() (resume func()) {
+// getExtendedPercent returns the GC percentage that lets the heap grow by extendedHeapHeadroom. The runtime scales its minimum heap
+// by that percentage too.
+func getExtendedPercent(liveSize int64) int {
+	const runtimeMinHeapSize = 4 << 20
+	return int(max(100*extendedHeapHeadroom/max(liveSize, runtimeMinHeapSize), minGCPercent))
+}
+
+// ExtendHeapGoal lets the heap grow by extendedHeapHeadroom between collections, until resume is called. It does nothing without
+// StabilizeHeapGoal.
+func ExtendHeapGoal() (resume func()) {
 	heapGoal.Lock()
 	defer heapGoal.Unlock()
 	if !heapGoal.isStabilized {
 		return func() {}
 	}
-	heapGoal.suspensionCount++
-	debug.SetGCPercent(-1)
+	heapGoal.extensionCount++
+	debug.SetGCPercent(getExtendedPercent(readByteCount("/gc/heap/live:bytes")))
 	return func() {
 		heapGoal.Lock()
 		defer heapGoal.Unlock()
-		if heapGoal.suspensionCount--; heapGoal.suspensionCount == 0 {
+		if heapGoal.extensionCount--; heapGoal.extensionCount == 0 {
 			heapGoal.history = heapHistory{}
 			debug.SetGCPercent(getResumptionPercent(readByteCount("/gc/heap/live:bytes"), readByteCount("/memory/classes/heap/objects:bytes")))
 		}

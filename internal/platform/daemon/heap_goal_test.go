@@ -34,7 +34,7 @@ func TestTaskRunsAfterRepeatedCollections(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 }
 
-func TestGoalAfterASuspensionIsAboveTheHeap(t *testing.T) {
+func TestGoalAfterAnExtensionIsAboveTheHeap(t *testing.T) {
 	const liveSize, currentSize = 4 << 20, 3 << 30
 	require.InEpsilon(t, currentSize*5/4, liveSize*(100+getResumptionPercent(liveSize, currentSize))/100, 0.01)
 	require.Equal(t, defaultGCPercent, getResumptionPercent(currentSize, currentSize), "a small load must keep the default")
