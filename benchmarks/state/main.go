@@ -36,7 +36,7 @@ type benchmark struct {
 func main() {
 	var o options
 	flag.StringVar(&o.programDirectory, "program-directory", "bin", "directory of the daemons")
-	flag.StringVar(&o.profileDirectory, "profile-directory", "", "directory for the profiles of one replica; none if empty")
+	flag.StringVar(&o.profileDirectory, "profile-directory", "", "directory for the replicas' logs and the profiles of one; none if empty")
 	flag.Float64Var(&o.scale, "scale", 1, "scale of the region")
 	flag.DurationVar(&o.changeDuration, "changes", 3*time.Minute, "length of the profile; two thirds of its changes are sent at the highest rate")
 	flag.IntVar(&o.queueCount, "queues", 6, "number of client queues")

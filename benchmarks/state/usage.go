@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,10 +68,8 @@ func (b *benchmark) reportStep(ctx context.Context, name string, measure func(co
 	var profiling sync.WaitGroup
 	defer profiling.Wait()
 	if b.profileDirectory != "" && (name == "load" || name == "commit") {
-		profiling.Go(func() {
-			b.saveProfile(name+".pprof", "profile?seconds=15")
-			b.saveProfile(name+".heap", "heap")
-		})
+		profiling.Go(func() { b.saveProfile(name+".pprof", "profile?seconds=10") })
+		profiling.Go(func() { b.saveProfile(name+".allocs", "allocs?seconds=10") })
 	}
 	stolenBefore, totalBefore := readCPUSeconds()
 	figures, err := measure(ctx)
@@ -78,6 +77,15 @@ func (b *benchmark) reportStep(ctx context.Context, name string, measure func(co
 		return err
 	}
 	stolen, total := readCPUSeconds()
+	if b.profileDirectory != "" {
+		b.saveProfile(name+".heap", "heap")
+		for _, replica := range b.fabric.Replicas {
+			content, err := os.ReadFile(replica.LogFile)
+			if err = cmp.Or(err, os.WriteFile(filepath.Join(b.profileDirectory, replica.Name+".log"), content, 0o644)); err != nil {
+				return err
+			}
+		}
+	}
 	fmt.Printf("%s: %s; peak RSS %d MiB; steal %.1f%%\n", name, figures, b.readUsage().peakRSS>>20, 100*(stolen-stolenBefore)/(total-totalBefore))
 	return nil
 }

@@ -119,7 +119,7 @@ func newCostState(tb testing.TB, scale int, ruleLayout string) *costState {
 	require.NoError(tb, err)
 	var snapshot bytes.Buffer
 	require.NoError(tb, s.state.Snapshot().Encode(&snapshot))
-	s.snapshot, s.Compiler = snapshot.Bytes(), New(s.state)
+	s.snapshot, s.Compiler = snapshot.Bytes(), compileAllSegments(s.state)
 	return s
 }
 
@@ -350,7 +350,16 @@ func (s *costState) measureRequest(request costRequest) requestCost {
 	if result.Change != nil {
 		state, err := intent.DecodeSnapshot(bytes.NewReader(s.snapshot))
 		require.NoError(s.tb, err)
-		s.Compiler = New(state)
+		s.Compiler = compileAllSegments(state)
 	}
 	return cost
+}
+
+// compileAllSegments returns a Compiler whose background allocates no more.
+func compileAllSegments(state *intent.State) *Compiler {
+	compiler := New(state)
+	for network := range state.Networks() {
+		compiler.GetSegment(network.ID)
+	}
+	return compiler
 }

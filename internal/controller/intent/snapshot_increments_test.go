@@ -33,7 +33,9 @@ func startIncrements(t testing.TB, state *State) []byte {
 func dumpSections(s *State) (dump []any) {
 	for _, section := range snapshotSections {
 		if section.number != getSectionNumber("operation_history") && section.number != getSectionNumber("value_history") {
-			dump = append(dump, encodeElements(section.number, section.capture(s)))
+			for message := range section.capture(s) {
+				dump = append(dump, string(appendElement(nil, section.number, message)))
+			}
 		}
 	}
 	for _, stored := range []*history.History{&s.history, &s.valueHistory, &s.scopeHistory} {
