@@ -28,6 +28,8 @@ const (
 		{"type":"tenant_create","tenant":"acme","networks":[{"name":"a","cidr":"10.0.0.0/24"},{"name":"b","cidr":"10.0.1.0/24"}]},
 		{"type":"port_create","tenant":"acme","port":{"name":"a","network":"a","host":"$host_0"}},
 		{"type":"port_create","tenant":"acme","port":{"name":"b","network":"a","host":"$host_1"}},
+		{"type":"virtual_ip_put","tenant":"acme","virtual_ip":{"name":"a","network":"a","ip":"10.0.0.9","ports":["a","b"]}},
+		{"type":"route_put","tenant":"acme","route":{"name":"a","network":"a","destination_cidr":"10.8.0.0/15","next_hop":{"port":"b"}}},
 		{"type":"tenant_create","tenant":"partner","networks":[{"name":"a","cidr":"10.9.0.0/24"}]},
 		{"type":"port_create","tenant":"partner","port":{"name":"$private_name","network":"a","host":"$host_2"}},
 		{"type":"rule_put","tenant":"partner",

@@ -66,7 +66,9 @@ var values = map[string][]string{
 	"precondition": {"", "", "", `,"expected_id":$foreign_id`, `,"expected_version":$foreign_version`, `,"expected_version":$own_version`},
 	"remote":       {"", `,"remote_group":"g"`, `,"remote_network":$foreign_id`, `,"remote_cidr":"10.0.0.0/8"`},
 	"peering":      {"peering_request", "peering_request", "peering_create", "peering_accept", "peering_delete"},
-	"deletion":     {"rule_delete", "port_delete", "network_delete"},
+	"deletion":     {"rule_delete", "port_delete", "network_delete", "route_delete", "virtual_ip_delete"},
+	"prefix":       {"0.0.0.0/0", "10.8.0.0/15", "10.0.0.0/24"},
+	"hop":          {"port", "virtual_ip"},
 	"placement":    {"$host_0", "$host_1", "$host_2"},
 }
 
@@ -86,6 +88,8 @@ var (
 		`{"type":"rule_put","tenant":"{tenant}","rule":` + rulePrefix + `},"remote_network_name":"{peer}"}`,
 		`{"type":"{peering}","tenant":"acme","a":"acme/{network}","b":"{peer}"{precondition}}`,
 		`{"type":"{peering}","tenant":"acme","a":"acme/a","b":"{peer}"}`,
+		`{"type":"virtual_ip_put","tenant":"{tenant}","virtual_ip":{"name":"{name}","network":"a","ports":["{name}"]}{precondition}}`,
+		`{"type":"route_put","tenant":"{tenant}","route":{"name":"{name}","network":"a","destination_cidr":"{prefix}","next_hop":{"{hop}":"{name}"}}}`,
 		`{"type":"token_delete","name":"{name}"}`,
 	}
 	visibleOperations = []string{

@@ -132,6 +132,12 @@ func (e *nameEncoder) addPort(networkID, id uint64) {
 	}
 }
 
+func (e *nameEncoder) addVirtualIP(networkID, id uint64) {
+	if virtualIP := fallBackToDeleted(e, id, e.FindVirtualIP(networkID, id)); virtualIP != nil {
+		e.addName(id, virtualIP.Name)
+	}
+}
+
 // fallBackToDeleted returns current, or else the record with id that the transaction has deleted, or nil.
 func fallBackToDeleted[R any](e *nameEncoder, id uint64, current *R) *R {
 	if current == nil {
@@ -146,16 +152,30 @@ func fallBackToDeleted[R any](e *nameEncoder, id uint64, current *R) *R {
 // A nameResolver returns the names of the records that another record refers to.
 type nameResolver interface {
 	getNetworkName(id uint64) string
-	getPortName(networkID, id uint64) string
 	getPoolName(id uint64) string
 	// These return "" for id 0.
 	getTenantName(id uint64) string
 	getHostName(id uint64) string
+	// The State also returns "" for a deleted record.
+	getPortName(networkID, id uint64) string
+	getVirtualIPName(networkID, id uint64) string
 }
 
 func (s *State) getNetworkName(id uint64) string { return s.networksByID[id].Name }
 
-func (s *State) getPortName(networkID, id uint64) string { return s.FindPort(networkID, id).Name }
+func (s *State) getPortName(networkID, id uint64) string {
+	if port := s.FindPort(networkID, id); port != nil {
+		return port.Name
+	}
+	return ""
+}
+
+func (s *State) getVirtualIPName(networkID, id uint64) string {
+	if virtualIP := s.FindVirtualIP(networkID, id); virtualIP != nil {
+		return virtualIP.Name
+	}
+	return ""
+}
 
 func (s *State) getPoolName(id uint64) string { return s.GetAddressPoolByID(id).Name }
 
@@ -197,6 +217,8 @@ func (n storedNames) getName(id uint64) string {
 func (n storedNames) getNetworkName(id uint64) string { return n.getName(id) }
 
 func (n storedNames) getPortName(_, id uint64) string { return n.getName(id) }
+
+func (n storedNames) getVirtualIPName(_, id uint64) string { return n.getName(id) }
 
 func (n storedNames) getPoolName(id uint64) string { return n.getName(id) }
 

@@ -14,6 +14,14 @@ import (
 var routeKind = &recordKind[record.Route]{
 	name:  "route",
 	codec: record.RouteCodec,
+	formatValue: func(names nameResolver, _ Actor, route *record.Route) (string, any) {
+		return route.Name, formatRoute(names, route)
+	},
+	listReferences: func(names *nameEncoder, route *record.Route) {
+		names.addNetwork(route.NetworkID)
+		names.addPort(route.NetworkID, route.PortID)
+		names.addVirtualIP(route.NetworkID, route.VirtualIPID)
+	},
 	identify: func(_ *State, route *record.Route) recordIdentity {
 		return recordIdentity{id: route.ID, version: route.Version, networkID: route.NetworkID, name: route.Name}
 	},
@@ -22,7 +30,7 @@ var routeKind = &recordKind[record.Route]{
 	entryKind:        flowtable.KindRoute,
 	getTableSize:     (*record.Route).GetTableSize,
 	getVersionFields: func(route *record.Route) [2]*uint64 { return [2]*uint64{&route.Version} },
-	newView:          newView((*State).formatRoute),
+	newView:          newView(func(s *State, _ Actor, route *record.Route) apitypes.Route { return formatRoute(s, route) }),
 	getLimit:         func(quota *apitypes.Quota) *int { return &quota.MaxRoutes },
 	defaultLimit:     5000,
 	isConsistent: func(_ *State, route *record.Route) bool {
@@ -140,15 +148,11 @@ func (t *transaction) checkDestinationUnique(network *networkIndex, route *recor
 	})
 }
 
-func (s *State) formatRoute(_ Actor, route *record.Route) apitypes.Route {
-	network := s.networksByID[route.NetworkID]
-	result := apitypes.Route{ID: route.ID, Version: route.Version, Name: route.Name, Network: network.Name, DestinationCIDR: route.Destination.String()}
-	if port := s.FindPort(network.ID, route.PortID); port != nil {
-		result.NextHop.Port = port.Name
-	} else if virtualIP := network.virtualIPs.Find(&network.tenant.virtualIPs, route.VirtualIPID); virtualIP != nil {
-		result.NextHop.VirtualIP = virtualIP.Name
-	} else {
-		result.NextHop.Blackhole = true
+func formatRoute(names nameResolver, route *record.Route) apitypes.Route {
+	nextHop := apitypes.NextHop{Port: names.getPortName(route.NetworkID, route.PortID), VirtualIP: names.getVirtualIPName(route.NetworkID, route.VirtualIPID)}
+	nextHop.Blackhole = nextHop == apitypes.NextHop{}
+	return apitypes.Route{
+		ID: route.ID, Version: route.Version, Name: route.Name, Network: names.getNetworkName(route.NetworkID),
+		DestinationCIDR: route.Destination.String(), NextHop: nextHop,
 	}
-	return result
 }

@@ -14,6 +14,15 @@ import (
 var virtualIPKind = &recordKind[record.VirtualIP]{
 	name:  "virtual_ip",
 	codec: record.VirtualIPCodec,
+	formatValue: func(names nameResolver, _ Actor, virtualIP *record.VirtualIP) (string, any) {
+		return virtualIP.Name, formatVirtualIP(names, virtualIP)
+	},
+	listReferences: func(names *nameEncoder, virtualIP *record.VirtualIP) {
+		names.addNetwork(virtualIP.NetworkID)
+		for _, portID := range virtualIP.PortIDs {
+			names.addPort(virtualIP.NetworkID, portID)
+		}
+	},
 	identify: func(_ *State, virtualIP *record.VirtualIP) recordIdentity {
 		return recordIdentity{id: virtualIP.ID, version: virtualIP.Version, networkID: virtualIP.NetworkID, name: virtualIP.Name}
 	},
@@ -22,9 +31,11 @@ var virtualIPKind = &recordKind[record.VirtualIP]{
 	entryKind:        flowtable.KindVirtualIP,
 	getTableSize:     (*record.VirtualIP).GetTableSize,
 	getVersionFields: func(virtualIP *record.VirtualIP) [2]*uint64 { return [2]*uint64{&virtualIP.Version} },
-	newView:          newView((*State).formatVirtualIP),
-	getLimit:         func(quota *apitypes.Quota) *int { return &quota.MaxVirtualIPs },
-	defaultLimit:     256,
+	newView: newView(func(s *State, _ Actor, virtualIP *record.VirtualIP) apitypes.VirtualIP {
+		return formatVirtualIP(s, virtualIP)
+	}),
+	getLimit:     func(quota *apitypes.Quota) *int { return &quota.MaxVirtualIPs },
+	defaultLimit: 256,
 	isConsistent: func(s *State, virtualIP *record.VirtualIP) bool {
 		network := s.networksByID[virtualIP.NetworkID]
 		return network != nil && network.isPortAddress(virtualIP.Address) &&
@@ -155,14 +166,22 @@ func (t *transaction) assignVirtualAddress(network *networkIndex, virtualIP *rec
 	})
 }
 
-func (s *State) formatVirtualIP(_ Actor, virtualIP *record.VirtualIP) apitypes.VirtualIP {
-	network := s.networksByID[virtualIP.NetworkID]
+// FindVirtualIP returns nil if the network does not exist or has no such virtual IP.
+func (s *State) FindVirtualIP(networkID, id uint64) *record.VirtualIP {
+	if network := s.networksByID[networkID]; network != nil {
+		return network.virtualIPs.Find(&network.tenant.virtualIPs, id)
+	}
+	return nil
+}
+
+func formatVirtualIP(names nameResolver, virtualIP *record.VirtualIP) apitypes.VirtualIP {
 	result := apitypes.VirtualIP{
-		ID: virtualIP.ID, Version: virtualIP.Version, Name: virtualIP.Name, Network: network.Name, IP: virtualIP.Address.String(), Ports: []string{},
+		ID: virtualIP.ID, Version: virtualIP.Version, Name: virtualIP.Name, Network: names.getNetworkName(virtualIP.NetworkID),
+		IP: virtualIP.Address.String(), Ports: []string{},
 	}
 	for _, portID := range virtualIP.PortIDs {
-		if port := s.FindPort(network.ID, portID); port != nil {
-			result.Ports = append(result.Ports, port.Name)
+		if name := names.getPortName(virtualIP.NetworkID, portID); name != "" {
+			result.Ports = append(result.Ports, name)
 		}
 	}
 	slices.Sort(result.Ports)
