@@ -28,6 +28,24 @@ groups:
         annotations:
           summary: A replica cannot reach {{ $value }} of the others. Run fabricctl status.
 
+      - alert: FabricRelayUnreachable
+        expr: max(fabric_consensus_unreachable_relays and fabric_consensus_has_quorum == 1) > 0
+        for: 30s
+        labels:
+          severity: warning
+        annotations:
+          summary: A voter cannot reach {{ $value }} of the relays. Run fabricctl status.
+
+      - alert: FabricVotersServeSwitches
+        expr: >-
+          sum(fabric_reconciler_switches and fabric_consensus_is_relay == 0 and fabric_consensus_relays > 0)
+          > sum(fabric_reconciler_switches) / 10
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: The voters serve {{ $value }} switches, although the cluster has relays. Run fabricctl status.
+
       # The second term is the leader's own failure, after which some follower must reach a majority.
       - alert: FabricQuorumAtRisk
         expr: >-

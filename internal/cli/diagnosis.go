@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -11,7 +12,11 @@ import (
 )
 
 var pendingChangeTable = table[client.PendingChange]{"VERSION AGE HOST_COUNT FIRST_HOSTS", func(change client.PendingChange) []any {
-	return []any{change.Version, convertMilliseconds(change.AgeMilliseconds), change.PendingHostCount, change.PendingHosts}
+	version := strconv.FormatUint(change.Version, 10)
+	if change.Uncertain {
+		version += " (uncertain)"
+	}
+	return []any{version, convertMilliseconds(change.AgeMilliseconds), change.PendingHostCount, change.PendingHosts}
 }}
 
 func (a *application) newPendingCommand() *cobra.Command {

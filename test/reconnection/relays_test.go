@@ -36,7 +36,6 @@ func TestVotersServeSwitchesOnlyWhileNoRelayDoes(t *testing.T) {
 func TestSwitchesFollowTheAdditionAndRemovalOfRelays(t *testing.T) {
 	testutil.Simulate(t, func(t *testing.T) {
 		f := startFleet(t)
-		time.Sleep(time.Minute) // A switch follows one redirect a minute.
 		relay := f.AddRelay("relay")
 		time.Sleep(5 * time.Second)
 		f.requireServers(relay)

@@ -114,13 +114,17 @@ func (s *server) checkNewReplica(ctx context.Context, replica client.Replica) er
 	return nil
 }
 
-// checkRelayLevel refuses a relay while a replica of 0.3.0 may run, which would promote it.
+// checkRelayLevel refuses a relay while a replica of 0.3.0 may run, which would promote it. It also refuses one
+// before the expected voters have joined, because the relay would serve the state of a first replica that may be rolled back.
 func (s *server) checkRelayLevel(ctx context.Context, replica client.Replica) error {
 	if !replica.Relay {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
+	if err := s.Replica.Consensus().CheckCompletion(ctx); err != nil {
+		return err
+	}
 	return s.Replica.Read(ctx, func(state *intent.State) error {
 		if state.HasLevel(intent.Level4) {
 			return nil

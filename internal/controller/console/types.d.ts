@@ -13,7 +13,7 @@ interface ReplicaStatus {
   version?: number; switch_count: number; software_version?: string;
 }
 
-interface PendingChange { version: number; age_ms: number; pending_host_count: number; pending_hosts: string[] }
+interface PendingChange { version: number; age_ms: number; pending_host_count: number; pending_hosts: string[]; uncertain?: boolean }
 
 interface PendingChangeList { items: PendingChange[]; local?: boolean }
 

@@ -153,7 +153,7 @@ func (t *Tracker) takeUnsentReport() []byte {
 // completeReport adds everything that this tracker knows.
 func (t *Tracker) completeReport(report *Report) {
 	report.Complete, report.Streams = true, slices.Collect(maps.Values(t.streams[localSource].byHostID))
-	report.UnclosedStreams = t.listUnclosedStreams()
+	report.UnclosedStreams, report.Refutations = t.listUnclosedStreams()
 	t.addAllVersions(report)
 	if t.isForwarding {
 		report.Forwarded = t.appendForwardedTables(report.Forwarded, true)
@@ -190,7 +190,8 @@ func (t *Tracker) HandleReport(replicaName string, payload []byte) error {
 		t.mergeForwardedStreams(forwarded)
 	}
 	t.adoptUnclosedStreams(report.UnclosedStreams)
-	report.Streams, report.Forwarded, report.UnclosedStreams = nil, nil, nil
+	t.adoptRefutations(report.Refutations...)
+	report.Streams, report.Forwarded, report.UnclosedStreams, report.Refutations = nil, nil, nil, nil
 	t.mergeOrDefer(peerReport{replicaName, report})
 	return nil
 }

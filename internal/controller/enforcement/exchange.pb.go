@@ -166,8 +166,10 @@ type Report struct {
 	// In a broadcast: the most streams that the sender admits, and the networks that change faster than it can send.
 	StreamCapacity      uint32   `protobuf:"varint,16,opt,name=stream_capacity,json=streamCapacity,proto3" json:"stream_capacity,omitempty"`
 	CongestedNetworkIds []uint64 `protobuf:"varint,17,rep,packed,name=congested_network_ids,json=congestedNetworkIds,proto3" json:"congested_network_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Those that are new to the sender, or all of them if complete is set.
+	Refutations   []*Refutation `protobuf:"bytes,18,rep,name=refutations,proto3" json:"refutations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -319,6 +321,74 @@ func (x *Report) GetCongestedNetworkIds() []uint64 {
 	return nil
 }
 
+func (x *Report) GetRefutations() []*Refutation {
+	if x != nil {
+		return x.Refutations
+	}
+	return nil
+}
+
+// A Refutation says that the host enrolled again with version, which declares that its process of that time has stopped.
+type Refutation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HostId        uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	ProcessId     uint64                 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refutation) Reset() {
+	*x = Refutation{}
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refutation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refutation) ProtoMessage() {}
+
+func (x *Refutation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refutation.ProtoReflect.Descriptor instead.
+func (*Refutation) Descriptor() ([]byte, []int) {
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Refutation) GetHostId() uint64 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
+func (x *Refutation) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Refutation) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // A ChangePage has every version above after and up to last that its sender does not know to be enforced, in descending order.
 type ChangePage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -331,7 +401,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +413,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +426,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChangePage) GetAfter() uint64 {
@@ -394,7 +464,7 @@ type PendingChange struct {
 
 func (x *PendingChange) Reset() {
 	*x = PendingChange{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +476,7 @@ func (x *PendingChange) String() string {
 func (*PendingChange) ProtoMessage() {}
 
 func (x *PendingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +489,7 @@ func (x *PendingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingChange.ProtoReflect.Descriptor instead.
 func (*PendingChange) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PendingChange) GetVersion() uint64 {
@@ -467,7 +537,7 @@ type EarlierVersion struct {
 
 func (x *EarlierVersion) Reset() {
 	*x = EarlierVersion{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[3]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +549,7 @@ func (x *EarlierVersion) String() string {
 func (*EarlierVersion) ProtoMessage() {}
 
 func (x *EarlierVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[3]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +562,7 @@ func (x *EarlierVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierVersion.ProtoReflect.Descriptor instead.
 func (*EarlierVersion) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EarlierVersion) GetNetworkId() uint64 {
@@ -525,7 +595,7 @@ type ForwardedStreams struct {
 
 func (x *ForwardedStreams) Reset() {
 	*x = ForwardedStreams{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[4]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +607,7 @@ func (x *ForwardedStreams) String() string {
 func (*ForwardedStreams) ProtoMessage() {}
 
 func (x *ForwardedStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[4]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +620,7 @@ func (x *ForwardedStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedStreams.ProtoReflect.Descriptor instead.
 func (*ForwardedStreams) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ForwardedStreams) GetReplicaName() string {
@@ -603,7 +673,7 @@ type ForwardedStatus struct {
 
 func (x *ForwardedStatus) Reset() {
 	*x = ForwardedStatus{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[5]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +685,7 @@ func (x *ForwardedStatus) String() string {
 func (*ForwardedStatus) ProtoMessage() {}
 
 func (x *ForwardedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[5]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +698,7 @@ func (x *ForwardedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedStatus.ProtoReflect.Descriptor instead.
 func (*ForwardedStatus) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForwardedStatus) GetSilenceMilliseconds() uint32 {
@@ -671,7 +741,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[6]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +753,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[6]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +766,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Floor) GetMembershipIndex() uint64 {
@@ -742,7 +812,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[7]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +824,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[7]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +837,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Stream) GetHostId() uint64 {
@@ -865,7 +935,7 @@ var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescrip
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
-	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xcb\x05\n" +
+	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\x8d\x06\n" +
 	"\x06Report\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\x12\x1a\n" +
@@ -886,7 +956,14 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
 	"is_lagging\x18\x0f \x01(\bR\tisLagging\x12'\n" +
 	"\x0fstream_capacity\x18\x10 \x01(\rR\x0estreamCapacity\x122\n" +
-	"\x15congested_network_ids\x18\x11 \x03(\x04R\x13congestedNetworkIds\"s\n" +
+	"\x15congested_network_ids\x18\x11 \x03(\x04R\x13congestedNetworkIds\x12@\n" +
+	"\vrefutations\x18\x12 \x03(\v2\x1e.fabric.enforcement.RefutationR\vrefutations\"^\n" +
+	"\n" +
+	"Refutation\x12\x17\n" +
+	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"s\n" +
 	"\n" +
 	"ChangePage\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
@@ -960,36 +1037,38 @@ func file_internal_controller_enforcement_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_enforcement_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_controller_enforcement_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_controller_enforcement_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_controller_enforcement_exchange_proto_goTypes = []any{
 	(StreamState)(0),         // 0: fabric.enforcement.StreamState
 	(DiskState)(0),           // 1: fabric.enforcement.DiskState
 	(*Report)(nil),           // 2: fabric.enforcement.Report
-	(*ChangePage)(nil),       // 3: fabric.enforcement.ChangePage
-	(*PendingChange)(nil),    // 4: fabric.enforcement.PendingChange
-	(*EarlierVersion)(nil),   // 5: fabric.enforcement.EarlierVersion
-	(*ForwardedStreams)(nil), // 6: fabric.enforcement.ForwardedStreams
-	(*ForwardedStatus)(nil),  // 7: fabric.enforcement.ForwardedStatus
-	(*Floor)(nil),            // 8: fabric.enforcement.Floor
-	(*Stream)(nil),           // 9: fabric.enforcement.Stream
+	(*Refutation)(nil),       // 3: fabric.enforcement.Refutation
+	(*ChangePage)(nil),       // 4: fabric.enforcement.ChangePage
+	(*PendingChange)(nil),    // 5: fabric.enforcement.PendingChange
+	(*EarlierVersion)(nil),   // 6: fabric.enforcement.EarlierVersion
+	(*ForwardedStreams)(nil), // 7: fabric.enforcement.ForwardedStreams
+	(*ForwardedStatus)(nil),  // 8: fabric.enforcement.ForwardedStatus
+	(*Floor)(nil),            // 9: fabric.enforcement.Floor
+	(*Stream)(nil),           // 10: fabric.enforcement.Stream
 }
 var file_internal_controller_enforcement_exchange_proto_depIdxs = []int32{
-	9,  // 0: fabric.enforcement.Report.streams:type_name -> fabric.enforcement.Stream
-	8,  // 1: fabric.enforcement.Report.floor:type_name -> fabric.enforcement.Floor
-	6,  // 2: fabric.enforcement.Report.forwarded:type_name -> fabric.enforcement.ForwardedStreams
-	9,  // 3: fabric.enforcement.Report.unclosed_streams:type_name -> fabric.enforcement.Stream
-	3,  // 4: fabric.enforcement.Report.page:type_name -> fabric.enforcement.ChangePage
-	4,  // 5: fabric.enforcement.ChangePage.changes:type_name -> fabric.enforcement.PendingChange
-	5,  // 6: fabric.enforcement.PendingChange.earlier_versions:type_name -> fabric.enforcement.EarlierVersion
-	9,  // 7: fabric.enforcement.ForwardedStreams.streams:type_name -> fabric.enforcement.Stream
-	7,  // 8: fabric.enforcement.ForwardedStreams.status:type_name -> fabric.enforcement.ForwardedStatus
-	0,  // 9: fabric.enforcement.Stream.state:type_name -> fabric.enforcement.StreamState
-	1,  // 10: fabric.enforcement.Stream.disk_state:type_name -> fabric.enforcement.DiskState
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 0: fabric.enforcement.Report.streams:type_name -> fabric.enforcement.Stream
+	9,  // 1: fabric.enforcement.Report.floor:type_name -> fabric.enforcement.Floor
+	7,  // 2: fabric.enforcement.Report.forwarded:type_name -> fabric.enforcement.ForwardedStreams
+	10, // 3: fabric.enforcement.Report.unclosed_streams:type_name -> fabric.enforcement.Stream
+	4,  // 4: fabric.enforcement.Report.page:type_name -> fabric.enforcement.ChangePage
+	3,  // 5: fabric.enforcement.Report.refutations:type_name -> fabric.enforcement.Refutation
+	5,  // 6: fabric.enforcement.ChangePage.changes:type_name -> fabric.enforcement.PendingChange
+	6,  // 7: fabric.enforcement.PendingChange.earlier_versions:type_name -> fabric.enforcement.EarlierVersion
+	10, // 8: fabric.enforcement.ForwardedStreams.streams:type_name -> fabric.enforcement.Stream
+	8,  // 9: fabric.enforcement.ForwardedStreams.status:type_name -> fabric.enforcement.ForwardedStatus
+	0,  // 10: fabric.enforcement.Stream.state:type_name -> fabric.enforcement.StreamState
+	1,  // 11: fabric.enforcement.Stream.disk_state:type_name -> fabric.enforcement.DiskState
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_enforcement_exchange_proto_init() }
@@ -1003,7 +1082,7 @@ func file_internal_controller_enforcement_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_enforcement_exchange_proto_rawDesc), len(file_internal_controller_enforcement_exchange_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -77,6 +77,7 @@ func (t *Tracker) collectForRelays(report *Report) {
 	}
 	t.relayReport.Streams = append(t.relayReport.Streams, report.Streams...)
 	t.relayReport.Forwarded = append(t.relayReport.Forwarded, report.Forwarded...)
+	t.relayReport.Refutations = append(t.relayReport.Refutations, report.Refutations...)
 	for index, hostID := range report.HostIds {
 		t.relayVersions[hostID] = max(t.relayVersions[hostID], report.Versions[index])
 	}

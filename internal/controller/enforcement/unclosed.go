@@ -5,14 +5,39 @@ import "cmp"
 type streamHistory struct {
 	unclosedStream   *Stream
 	hasStreamHistory bool // unclosedStream has been set.
+	// refutation is the latest, or nil. A restored cluster needs it with a stream of the former one, because its state lacks the enrollment.
+	refutation *Refutation
 }
 
 // GetUnclosedStream returns the latest stream of a host on any replica, unless it was closed deliberately. Its process
-// may still forward. The result is nil if this tracker has seen none.
+// may still forward. The result is nil if this tracker has seen none, or knows that an enrollment followed its last contact.
 func (t *Tracker) GetUnclosedStream(hostID uint64) *Stream {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.unclosedStreams[hostID].unclosedStream
+	h := t.unclosedStreams[hostID]
+	if h.refutation.GetProcessId() == h.unclosedStream.GetProcessId() && h.unclosedStream.GetContactVersion() < h.refutation.GetVersion() {
+		return nil
+	}
+	return h.unclosedStream
+}
+
+// RecordEnrollment refutes the unclosed stream of a host that has enrolled again with version.
+func (t *Tracker) RecordEnrollment(hostID, version uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if stream := t.unclosedStreams[hostID].unclosedStream; stream != nil {
+		t.adoptRefutations(&Refutation{HostId: hostID, ProcessId: stream.ProcessId, Version: version})
+	}
+}
+
+func (t *Tracker) adoptRefutations(refutations ...*Refutation) {
+	for _, refutation := range refutations {
+		if h := t.unclosedStreams[refutation.HostId]; refutation.Version > h.refutation.GetVersion() {
+			h.refutation = refutation
+			t.unclosedStreams[refutation.HostId] = h
+			t.unsent.Refutations = append(t.unsent.Refutations, refutation)
+		}
+	}
 }
 
 // updateUnclosedStream follows each change of the stream tables.
@@ -43,20 +68,23 @@ func (t *Tracker) findConnectedStream(hostID uint64) *Stream {
 	return nil
 }
 
-func (t *Tracker) listUnclosedStreams() (streams []*Stream) {
+func (t *Tracker) listUnclosedStreams() (streams []*Stream, refutations []*Refutation) {
 	for _, h := range t.unclosedStreams {
 		if h.unclosedStream != nil {
 			streams = append(streams, h.unclosedStream)
 		}
+		if h.refutation != nil {
+			refutations = append(refutations, h.refutation)
+		}
 	}
-	return streams
+	return streams, refutations
 }
 
 // adoptUnclosedStreams tells a new or restarted tracker what another one saw before.
 func (t *Tracker) adoptUnclosedStreams(streams []*Stream) {
 	for _, stream := range streams {
-		if !t.unclosedStreams[stream.HostId].hasStreamHistory {
-			t.unclosedStreams[stream.HostId] = streamHistory{stream, !stream.IsUnverified}
+		if h := t.unclosedStreams[stream.HostId]; !h.hasStreamHistory {
+			t.unclosedStreams[stream.HostId] = streamHistory{stream, !stream.IsUnverified, h.refutation}
 		}
 	}
 }

@@ -27,3 +27,22 @@ func TestKnownBugRestoredReplicaAdoptsAnUnclosedStreamOfTheFormerCluster(t *test
 		testutil.ExpectKnownBug(t, "restore-marks-reinstalled-host-duplicate", restored.GetUnclosedStream(1) == nil)
 	})
 }
+
+func TestEnrollmentRefutesAnUnclosedStreamAlsoOnARestoredReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, former, restored := startTrackers(t)
+		n.setUnreachable("b")
+		for hostID, contactVersion := range map[uint64]uint64{1: 9, 2: 10, 3: 9} {
+			former.SetStream(&Stream{HostId: hostID, State: StreamState_APPLYING, ProcessId: 7, ContactVersion: contactVersion})
+			former.RecordEnrollment(hostID, 10)
+		}
+		former.SetStream(&Stream{HostId: 3, State: StreamState_APPLYING, ProcessId: 8, ContactVersion: 9})
+		advanceTime(maxReportDelay)
+		n.setUnreachable()
+		former.ResendState("b")
+		advanceTime(maxReportDelay)
+		require.Nil(t, restored.GetUnclosedStream(1))
+		require.NotNil(t, restored.GetUnclosedStream(2), "the process ran after the enrollment")
+		require.NotNil(t, restored.GetUnclosedStream(3), "the enrollment refuted another process")
+	})
+}

@@ -24,7 +24,7 @@ type Command struct {
 	IdempotencyKey string
 	Operations     []apitypes.Operation
 	Prune          *Prune       // If set, the other fields are ignored and the command takes no version.
-	Observation    *Observation // Like Prune.
+	Observation    *Observation // Like Prune, except in a result of NewInstallationCommand.
 	Reservation    *Reservation // Like Prune.
 	// SessionNonce, if not empty, creates a session for Actor. It is random, so that no other history has the same session id.
 	SessionNonce string
@@ -184,6 +184,9 @@ func (s *State) Apply(command *Command) (Result, error) {
 	if command.Prune != nil {
 		s.pruneIntervals(command.Prune)
 		return Result{Version: s.Version()}, nil
+	}
+	if command.Observation != nil && len(command.Operations) > 0 && s.HasLevel(Level4) {
+		return s.applyInstallationCommand(command)
 	}
 	if command.Observation != nil {
 		s.metadata.Machines.applyObservation(s, command.Observation)

@@ -3,6 +3,9 @@ package intent
 import (
 	"maps"
 	"slices"
+	"time"
+
+	"norvale.example/fabric/client/apitypes"
 )
 
 // An Installation is the credentials directory whose switch acknowledges for a host.
@@ -20,6 +23,30 @@ func (m *machineState) recordInstallations(s *State, observed map[uint64]Install
 		return installation.Version <= recorded.Version
 	})
 	m.installations.setValues(s, observed)
+}
+
+// NewInstallationCommand returns the command that takes a version with an empty host_update. From Level4 it also records
+// installationID with that version.
+func (s *State) NewInstallationCommand(host *Host, installationID uint64, now time.Time) Command {
+	operation := apitypes.Operation{Type: apitypes.OperationHostUpdate, Name: host.Name, ExpectedID: new(host.ID)}
+	command := Command{Actor: SystemActor, Time: now, Operations: []apitypes.Operation{operation}}
+	if s.HasLevel(Level4) {
+		command.Observation = &Observation{Installations: map[uint64]Installation{host.ID: {ID: installationID}}}
+	}
+	return command
+}
+
+func (s *State) applyInstallationCommand(command *Command) (Result, error) {
+	result, rejection := s.applyTransaction(command)
+	if rejection != nil {
+		return Result{}, rejection
+	}
+	installations := map[uint64]Installation{}
+	for hostID, installation := range command.Observation.Installations {
+		installations[hostID] = Installation{ID: installation.ID, Version: result.Version}
+	}
+	s.metadata.Machines.applyObservation(s, &Observation{Installations: installations})
+	return result, nil
 }
 
 // GetInstallation returns the host's latest installation. None is recorded below Level3.

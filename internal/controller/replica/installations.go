@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 
-	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/platform/wallclock"
@@ -11,22 +10,24 @@ import (
 )
 
 // CommitInstallation needs a version that no table of the host has yet. Unless a change of address provides
-// one, it commits an empty host_update, because an observation takes no version.
+// one, it commits an empty host_update, because an observation takes no version. From level 4 that is a part of the same entry.
 func (s targetSource) CommitInstallation(ctx context.Context, host pki.Identity, installationID uint64) (err error) {
 	var version uint64
 	var isCurrent, hasVersion bool
+	var command intent.Command
 	s.ReadLocal(func(state *intent.State) {
 		recorded, isRecorded := state.GetInstallation(host.ID)
 		registered := state.GetHostByID(host.ID)
 		isCurrent = registered == nil || isRecorded && recorded.ID == installationID && recorded.Version >= registered.EnrolledVersion
-		version, hasVersion = state.FindAddressChange(host.ID)
+		if version, hasVersion = state.FindAddressChange(host.ID); !isCurrent {
+			command = state.NewInstallationCommand(registered, installationID, wallclock.Now())
+		}
 	})
 	if isCurrent { // The caller evaluated by an earlier state.
 		return nil
 	}
 	if !hasVersion {
-		operations := []client.Operation{{Type: client.OperationHostUpdate, Name: host.Name, ExpectedID: &host.ID}}
-		if version, err = s.Commit(ctx, intent.Command{Actor: intent.SystemActor, Time: wallclock.Now(), Operations: operations}); err != nil {
+		if version, err = s.Commit(ctx, command); err != nil || command.Observation != nil {
 			return err
 		}
 	}

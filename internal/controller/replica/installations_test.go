@@ -118,6 +118,21 @@ func testKnownBugFirstDeltaAfterAnEnrollmentAwaitsCommits(t *testing.T) {
 	testutil.ExpectKnownBug(t, "slow-commits-delay-enrolled-switch", c.startInstallation(1, 1, 0).Table.Version() == version)
 }
 
+func TestInstallationTakesItsVersionAndItsRecordInOneEntry(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, nil)
+		c.commit(listTopology()...)
+		c.enrollHost()
+		version, commitIndex := c.replicas[0].Version(), c.replicas[0].Consensus().GetStatus().CommitIndex
+		s := c.newSwitch("h2")
+		s.Connect(c.members[0].SwitchAddress, func(hello *protocol.Hello) { hello.InstallationId = 7 })
+		s.ApplyUntil(1)
+		require.Equal(t, commitIndex+1, c.replicas[0].Consensus().GetStatus().CommitIndex)
+		actual, _ := c.replicas[0].CaptureHosts().GetInstallation(s.Table.HostID())
+		require.Equal(t, intent.Installation{ID: 7, Version: version + 1}, actual)
+	})
+}
+
 func TestEnrollmentAfterARestartOutdatesTheFormerTableOfLevel1(t *testing.T) {
 	testutil.Simulate(t, testEnrollmentAfterARestartOutdatesTheFormerTableOfLevel1)
 }

@@ -43,6 +43,9 @@ func (c *changeRecorder) addChange(change *intent.Change, proposalTime time.Time
 		registration := pending.Host{ID: hostID, IsRemoved: true}
 		if host := state.GetHostByID(hostID); host != nil {
 			registration = pending.Host{ID: hostID, CreatedVersion: host.CreatedVersion, UnknownTableVersion: state.FindUnknownTableVersion(hostID)}
+			if host.EnrolledVersion == change.Version {
+				c.replica.tracker.RecordEnrollment(hostID, change.Version)
+			}
 		}
 		added.Hosts = append(added.Hosts, registration)
 	}

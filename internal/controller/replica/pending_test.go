@@ -330,7 +330,32 @@ func testPendingListHasVersionsWithoutAHistoryEntry(t *testing.T) {
 	listed := f.restartFromSnapshot().replicas[0].listPendingChanges(t)
 	require.NotEmpty(t, listed)
 	require.Equal(t, deletionVersion, listed[len(listed)-1].Version)
-	testutil.ExpectKnownBug(t, "pending-list-omits-awaited-versions", listed[0].Version == expiredVersion)
+	require.Equal(t, expiredVersion, listed[0].Version)
+	require.True(t, listed[0].Uncertain)
+	require.Contains(t, listed[0].PendingHosts, "h2")
+}
+
+func TestExpiredVersionsDisplaceNoKnownOneAndNeedAHostThatLacksAChange(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		f := startPendingFixture(t, nil, map[uint64]uint64{})
+		firstVersion := f.commit(listTopology()...)
+		for _, host := range f.listHosts() {
+			f.appliedVersions[host.ID] = firstVersion
+		}
+		f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "stranger", Networks: []client.Network{{Name: "main", CIDR: "10.9.0.0/24"}}})
+		for index := range 2 * status.MaxPendingChangeCount {
+			f.commit(newAllowRule("stranger", fmt.Sprint("rule-", index)))
+		}
+		f.advanceWindowTo(f.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "stranger"}))
+		f = f.restartFromSnapshot()
+		require.Empty(t, f.replicas[0].listPendingChanges(t))
+
+		revocationVersion := f.commit(client.Operation{Type: client.OperationPortDelete, Tenant: "red", Name: "p2"})
+		listed := f.replicas[0].listPendingChanges(t)
+		require.Len(t, listed, status.MaxPendingChangeCount)
+		require.Equal(t, revocationVersion, listed[len(listed)-1].Version)
+		require.False(t, listed[len(listed)-1].Uncertain)
+	})
 }
 
 func TestMachineFaultKeepsEarlierVersionsListedAndItsAgeAfterARestart(t *testing.T) {

@@ -50,7 +50,10 @@ func (s *replicaSet) closeRedirect() {
 // The caller holds the mutex.
 func (a *Agent) openRedirect(ctx context.Context, target *replica) {
 	replicas := &a.replicas
-	if target.stream != nil || replicas.redirect != nil || time.Since(getLaterTime(replicas.moveTime, replicas.duplicateTime)) < minMoveInterval {
+	current := replicas.getSynchronizedStream()
+	leavesFallback := current != nil && current.replica.isFallback && !target.isFallback // No other switch can make that move instead.
+	hasMovedRecently := time.Since(getLaterTime(replicas.moveTime, replicas.duplicateTime)) < minMoveInterval
+	if target.stream != nil || replicas.redirect != nil || hasMovedRecently && !leavesFallback {
 		return
 	}
 	var opened *stream

@@ -245,3 +245,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="FabricSwitchesRefused"}', value: 1}
           - {labels: '{alertname="FabricSwitchCapacityAtRisk"}', value: 1}
+  - name: a relay is lost, and the voters take its switches
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum{instance="voter"}', values: 1x160}
+      - {series: 'fabric_consensus_relays{instance="voter"}', values: 2x160}
+      - {series: 'fabric_consensus_is_relay{instance="voter"}', values: 0x160}
+      - {series: 'fabric_consensus_unreachable_relays{instance="voter"}', values: 0x80 1x80}
+      - {series: 'fabric_reconciler_switches{instance="voter"}', values: 5x80 50x80}
+      - {series: 'fabric_consensus_relays{instance="relay"}', values: 2x160}
+      - {series: 'fabric_consensus_is_relay{instance="relay"}', values: 1x160}
+      - {series: 'fabric_reconciler_switches{instance="relay"}', values: 100x160}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{alertname="FabricRelayUnreachable"}', value: 1}
+          - {labels: '{alertname="FabricVotersServeSwitches"}', value: 1}

@@ -10,7 +10,7 @@ import { createTable } from "./table.js";
 const MAX_PENDING_ROWS = 10;
 
 /** @type {Record<string, Severity | undefined>} */
-const SEVERITY_BY_ROLE = { leader: "info", follower: "ok", unreachable: "error", storage_failed: "error" };
+const SEVERITY_BY_ROLE = { leader: "info", follower: "ok", relay: "ok", unreachable: "error", storage_failed: "error" };
 
 export async function renderOverview() {
   /** @type {[ClusterStatus, PendingChangeList, LatencySample[]]} */
@@ -49,9 +49,10 @@ function createReplicaSection(replicas) {
 /** @param {PendingChangeList} changes */
 function createPendingSection(changes) {
   const title = changes.local ? "Pending changes known to this replica" : "Oldest pending changes";
+  const certainFirst = [...changes.items].sort((a, b) => Number(a.uncertain ?? false) - Number(b.uncertain ?? false));
   const omittedCount = changes.items.length - MAX_PENDING_ROWS;
-  return createSection(title, createTable(changes.items.slice(0, MAX_PENDING_ROWS), {
-    Version: (change) => formatNumber(change.version),
+  return createSection(title, createTable(certainFirst.slice(0, MAX_PENDING_ROWS), {
+    Version: (change) => formatNumber(change.version) + (change.uncertain ? " (uncertain)" : ""),
     Age: (change) => createBadge(getLagSeverity(change.age_ms), formatDuration(change.age_ms)),
     "Pending on": (change) => createElement("span", { class: "links" },
       ...change.pending_hosts.map((name) => createLink("hosts", name)),

@@ -33,6 +33,8 @@ type pendingList struct {
 	otherVersions   []uint64
 	hostsByOldest   map[uint64][]uint64
 	duplicateScopes map[uint64]span.Scope
+	// firstMissedVersion is the lowest version that a host with a pending one may lack, or 0.
+	firstMissedVersion uint64
 }
 
 // ListPendingChanges returns the oldest versions that are pending on some machine. A machine fault also adds its own version.
@@ -51,7 +53,39 @@ func (r *Reader) ListPendingChanges(ctx context.Context) ([]client.PendingChange
 			changes = append(changes, change)
 		}
 	}
-	return changes, nil
+	return l.addExpiredChanges(ctx, changes)
+}
+
+// addExpiredChanges fills the rest of the list with the oldest versions of which neither the index nor the history tells whom they
+// affect, as after a restart of all replicas. They displace no version that is known to be pending.
+func (l *pendingList) addExpiredChanges(ctx context.Context, changes []client.PendingChange) ([]client.PendingChange, error) {
+	var versions []uint64
+	if l.firstMissedVersion != 0 {
+		l.replica.ReadLocal(func(state *intent.State) {
+			versions = state.ListCommittedVersions(l.firstMissedVersion, 2*MaxPendingChangeCount)
+		})
+	}
+	for _, version := range versions {
+		if len(changes) == MaxPendingChangeCount || ctx.Err() != nil {
+			break
+		}
+		index, isListed := slices.BinarySearchFunc(changes, version, func(change client.PendingChange, version uint64) int {
+			return cmp.Compare(change.Version, version)
+		})
+		scope, isKnown := l.index.FindScope(version)
+		if isKnown || isListed {
+			continue
+		}
+		l.replica.ReadLocal(func(state *intent.State) { scope, _, _ = state.ResolveVersionScope(intent.SystemActor, version) }) // It exists.
+		if !scope.IsUnknown {
+			continue
+		}
+		if change := l.describeScope(version, scope); change.PendingHostCount > 0 {
+			change.Uncertain = true
+			changes = slices.Insert(changes, index, change)
+		}
+	}
+	return changes, ctx.Err()
 }
 
 func (l *pendingList) findOtherVersions(ctx context.Context) (err error) {
@@ -61,6 +95,12 @@ func (l *pendingList) findOtherVersions(ctx context.Context) (err error) {
 		return err
 	}
 	for index, version := range oldest {
+		if missed := version.Version; missed != 0 {
+			if applied := l.index.GetAppliedVersion(hostIDs[index]); applied != 0 {
+				missed = min(missed, applied+1)
+			}
+			l.firstMissedVersion = min(missed, cmp.Or(l.firstMissedVersion, missed))
+		}
 		if version.Version != 0 && version.CommitTime.IsZero() { // The log lacks it.
 			collection.SetMapValue(&l.hostsByOldest, version.Version, append(l.hostsByOldest[version.Version], hostIDs[index]))
 		}
@@ -105,6 +145,10 @@ func (l *pendingList) describeChange(version uint64) client.PendingChange {
 	if len(scope.EarlierVersions) > 0 {
 		l.replica.ReadLocal(func(state *intent.State) { scope, _ = state.NarrowScope(scope, &l.narrowing) })
 	}
+	return l.describeScope(version, scope)
+}
+
+func (l *pendingList) describeScope(version uint64, scope span.Scope) client.PendingChange {
 	faults, commitTime := l.selectMachineFaults(l.faults, EnforcementQuery{}, scope), l.times.getCommitTime(l.index.GetVersion(version))
 	for _, fault := range l.faults.Faults {
 		if fault.Version == version {
