@@ -2,13 +2,14 @@
 
 With slow replica disks, a host that has enrolled again needs over 5 s to catch up.
 
-- **Status:** open
-- **Remains:** After a host enrolls again or changes its address, or a replaced machine returns, its first delta awaits two commits, so slow replica disks can delay it beyond 5 s. Its missed changes are shown as pending meanwhile.
+- **Status:** partly fixed
+- **Remains:** After a host enrolls again or changes its address, or a replaced machine returns, its first delta awaits one commit, or two below level 4, so slow replica disks can delay it beyond 5 s. Its missed changes are shown as pending meanwhile.
 - **Found by:** an independent check of the fix of [enrollment-discards-current-table](enrollment-discards-current-table.md), which caused it.
 - **Symptom:** With syncs of 0.7 s, the last of four switches synchronized after 7 to 10 s. With 1.7 s, after 14 and 17 s.
 - **Cause:** `CommitInstallation` commits a version and then the installation before the session is attached.
+- **Fix:** From level 4, one log entry takes the version and records the installation. The first delta still awaits it.
 - **Failed attempt:** One log entry took the version and recorded the installation. After a repeated enrollment the session got deltas at once,
   and only its acknowledgments awaited that entry. With syncs of 1.7 s, four switches then needed 0.1 to 0.2 s instead of 13 s to over 40 s.
   It was reverted, because it caused [a false "enforced"](unrecorded-machine-keeps-outdated-table.md), which is worse. Also, the delayed
   record of a stopped installation ended the stream of its successor, so `TestCrashReinstallationAndMoveAreNoClones` timed out under load.
-- **Test:** `TestKnownBugFirstDeltaAfterAnEnrollmentAwaitsCommits`, an expected failure. It checks the order, not the time.
+- **Test:** `TestKnownBugFirstDeltaAfterAnEnrollmentAwaitsCommits`, an expected failure. It checks the order, not the time. `TestInstallationTakesItsVersionAndItsRecordInOneEntry` counts the entries.

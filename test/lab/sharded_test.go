@@ -77,6 +77,11 @@ func TestDedicatedMachinesReplayEveryEventType(t *testing.T) {
 	runShards(t, 6, "--workload", allEventsWorkload, "--dedicated-machines", relaxedTimeBounds)
 }
 
+func TestDedicatedRelaysReplayEveryEventType(t *testing.T) {
+	t.Parallel()
+	runShards(t, 8, "--workload", allEventsWorkload, "--dedicated-machines", "--relays", "2", relaxedTimeBounds)
+}
+
 func TestShardsEmulateHosts(t *testing.T) {
 	t.Parallel()
 	runShards(t, 3, "--workload", allEventsWorkload, "--real-hosts", "2", relaxedTimeBounds)

@@ -23,6 +23,7 @@ func (config *Config) getRelayCount() int {
 
 func (r *run) addRelayMachines(count int) {
 	for _, server := range r.deployment.Relays[:count] {
+		server.ProgramDirectory = r.config.ProgramDirectories[0]
 		n := &node{server: server.Server}
 		n.beginDowntime()
 		r.relays = append(r.relays, &replica{Replica: server, node: n})
