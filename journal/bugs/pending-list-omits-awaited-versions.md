@@ -2,13 +2,14 @@
 
 `/v1/pending` omitted versions that were not enforced.
 
-- **Status:** fixed
+- **Status:** partly fixed
+- **Remains:** After a restart of all replicas, `/v1/pending` looks up only the first 200 expired versions that a lagging host may lack. Of the later ones it has each network's last change.
 - **Found by:** an independent check of recorded requests.
 - **Symptom:** The list was empty while a fence was pending.
 - **Cause:** The lists and gauges came from the backlogs of hosts that got a delta, and enforcement from each version's requirements, which also await earlier changes.
-- **Fix:** `pendingIndex` derives the pending list, each host's oldest pending version and both gauges from those requirements. It reads each version once, and verifies the pending ones at every call. The gauges also count machines with a verdict. Backlogs supply only times. A first version read only the history's window. It then read the archive too. Since 0.4.0, [an index](../pending-index.md) logs every pending version instead, and a restarted replica fetches that log from the others. After a restart of all replicas, expired versions that may be pending fill the rest of the list, marked `uncertain`.
+- **Fix:** `pendingIndex` derives the pending list, each host's oldest pending version and both gauges from those requirements. It reads each version once, and verifies the pending ones at every call. The gauges also count machines with a verdict. Backlogs supply only times. A first version read only the history's window. It then read the archive too. Since 0.4.0, [an index](../pending-index.md) logs every pending version instead, and a restarted replica fetches that log from the others. After a restart of all replicas, expired versions fill the rest of the list: exactly if the stored history has them, and otherwise marked `uncertain`.
 - **Cost:** About 110 bytes for each pending version, up to 96 MiB.
-- **Test:** `TestPendingListsAgreeWithEnforcement`: the lists differed with all three seeds. `TestVersionStaysPendingAfterItLeavesTheHistoryWindow` was added with the fix. `TestPendingListHasEveryVersionBeforeTheHistoryWindow` got 2 of 100 versions without the archive. `TestPendingListHasVersionsWithoutAHistoryEntry` lacked the expired version. `TestExpiredVersionsDisplaceNoKnownOneAndNeedAHostThatLacksAChange` covers the reverted attempt.
+- **Test:** `TestPendingListsAgreeWithEnforcement`: the lists differed with all three seeds. `TestVersionStaysPendingAfterItLeavesTheHistoryWindow` was added with the fix. `TestPendingListHasEveryVersionBeforeTheHistoryWindow` got 2 of 100 versions without the archive. `TestPendingListHasVersionsWithoutAHistoryEntry` lacked the expired version. `TestUncertainVersionsDisplaceNoKnownOneAndNeedAHostThatLacksAChange` covers the reverted attempt. `TestKnownBugPendingListLooksUpFewExpiredVersions` shows what remains.
 
 ## Why expired versions are uncertain
 

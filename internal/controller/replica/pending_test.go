@@ -331,30 +331,47 @@ func testPendingListHasVersionsWithoutAHistoryEntry(t *testing.T) {
 	require.NotEmpty(t, listed)
 	require.Equal(t, deletionVersion, listed[len(listed)-1].Version)
 	require.Equal(t, expiredVersion, listed[0].Version)
-	require.True(t, listed[0].Uncertain)
-	require.Contains(t, listed[0].PendingHosts, "h2")
+	require.Equal(t, []string{"h2"}, listed[0].PendingHosts)
 }
 
-func TestExpiredVersionsDisplaceNoKnownOneAndNeedAHostThatLacksAChange(t *testing.T) {
+// startWithStranger returns a fixture at level whose hosts lack only status.MaxExpiredVersionCount changes of a deleted tenant without ports.
+func startWithStranger(t *testing.T, level int) *pendingFixture {
+	f := startPendingFixture(t, buildStateAtLevel(t, level, listTopology()), map[uint64]uint64{})
+	for _, host := range f.listHosts() {
+		f.appliedVersions[host.ID] = f.replicas[0].Version()
+	}
+	f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "stranger", Networks: []client.Network{{Name: "main", CIDR: "10.9.0.0/24"}}})
+	for index := range status.MaxExpiredVersionCount {
+		f.commit(newAllowRule("stranger", fmt.Sprint("rule-", index)))
+	}
+	f.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "stranger"})
+	return f
+}
+
+func TestUncertainVersionsDisplaceNoKnownOneAndNeedAHostThatLacksAChange(t *testing.T) {
 	testutil.Simulate(t, func(t *testing.T) {
-		f := startPendingFixture(t, nil, map[uint64]uint64{})
-		firstVersion := f.commit(listTopology()...)
-		for _, host := range f.listHosts() {
-			f.appliedVersions[host.ID] = firstVersion
-		}
-		f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "stranger", Networks: []client.Network{{Name: "main", CIDR: "10.9.0.0/24"}}})
-		for index := range 2 * status.MaxPendingChangeCount {
-			f.commit(newAllowRule("stranger", fmt.Sprint("rule-", index)))
-		}
-		f.advanceWindowTo(f.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "stranger"}))
+		f := startWithStranger(t, intent.Level3) // Its history drops the entries of a deleted tenant.
+		f.advanceWindowTo(f.replicas[0].Version())
 		f = f.restartFromSnapshot()
 		require.Empty(t, f.replicas[0].listPendingChanges(t))
 
 		revocationVersion := f.commit(client.Operation{Type: client.OperationPortDelete, Tenant: "red", Name: "p2"})
 		listed := f.replicas[0].listPendingChanges(t)
 		require.Len(t, listed, status.MaxPendingChangeCount)
+		require.True(t, listed[0].Uncertain)
 		require.Equal(t, revocationVersion, listed[len(listed)-1].Version)
 		require.False(t, listed[len(listed)-1].Uncertain)
+	})
+}
+
+func TestKnownBugPendingListLooksUpFewExpiredVersions(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		f := startWithStranger(t, intent.Level4)
+		expiredVersion, lastVersion := f.commit(newAllowRule("red", "first")), f.commit(newAllowRule("red", "last"))
+		f.advanceWindowTo(lastVersion)
+		listed := f.restartFromSnapshot().replicas[0].listPendingChanges(t)
+		require.Equal(t, lastVersion, listed[len(listed)-1].Version)
+		testutil.ExpectKnownBug(t, "pending-list-omits-awaited-versions", listed[0].Version == expiredVersion)
 	})
 }
 

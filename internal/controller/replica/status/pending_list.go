@@ -19,7 +19,9 @@ import (
 const (
 	// MaxPendingChangeCount bounds the result of ListPendingChanges.
 	MaxPendingChangeCount = pending.ExactChangeCount
-	maxPendingHostNames   = 10
+	// MaxExpiredVersionCount bounds the versions that it looks up in the history.
+	MaxExpiredVersionCount = 2 * MaxPendingChangeCount
+	maxPendingHostNames    = 10
 )
 
 // A pendingList is one call of ListPendingChanges. Its candidates are the versions in the index's log, and otherVersions.
@@ -56,35 +58,35 @@ func (r *Reader) ListPendingChanges(ctx context.Context) ([]client.PendingChange
 	return l.addExpiredChanges(ctx, changes)
 }
 
-// addExpiredChanges fills the rest of the list with the oldest versions of which neither the index nor the history tells whom they
-// affect, as after a restart of all replicas. They displace no version that is known to be pending.
+// addExpiredChanges fills the rest of the list from the oldest versions that the index lacks, as after a restart of all replicas.
+// They displace no version that the index knows to be pending.
 func (l *pendingList) addExpiredChanges(ctx context.Context, changes []client.PendingChange) ([]client.PendingChange, error) {
-	var versions []uint64
-	if l.firstMissedVersion != 0 {
-		l.replica.ReadLocal(func(state *intent.State) {
-			versions = state.ListCommittedVersions(l.firstMissedVersion, 2*MaxPendingChangeCount)
-		})
+	if l.firstMissedVersion == 0 || len(changes) == MaxPendingChangeCount {
+		return changes, nil
 	}
+	var versions []uint64
+	l.replica.ReadLocal(func(state *intent.State) {
+		versions = state.ListCommittedVersions(l.firstMissedVersion, MaxExpiredVersionCount)
+	})
+	versions = slices.DeleteFunc(versions, func(version uint64) bool {
+		_, isKnown := l.index.FindScope(version)
+		return isKnown || slices.ContainsFunc(changes, func(change client.PendingChange) bool { return change.Version == version })
+	})
+	stored, _ := l.replica.LoadStoredEntries(intent.SystemActor, versions) // Without them, the versions are uncertain.
 	for _, version := range versions {
 		if len(changes) == MaxPendingChangeCount || ctx.Err() != nil {
 			break
 		}
-		index, isListed := slices.BinarySearchFunc(changes, version, func(change client.PendingChange, version uint64) int {
-			return cmp.Compare(change.Version, version)
-		})
-		scope, isKnown := l.index.FindScope(version)
-		if isKnown || isListed {
-			continue
-		}
-		l.replica.ReadLocal(func(state *intent.State) { scope, _, _ = state.ResolveVersionScope(intent.SystemActor, version) }) // It exists.
-		if !scope.IsUnknown {
-			continue
-		}
+		var scope span.Scope
+		l.replica.ReadLocal(func(state *intent.State) {
+			scope, _, _ = state.ResolveVersionScope(intent.SystemActor, version, stored)
+		}) // It exists.
 		if change := l.describeScope(version, scope); change.PendingHostCount > 0 {
-			change.Uncertain = true
-			changes = slices.Insert(changes, index, change)
+			change.Uncertain = scope.IsUnknown
+			changes = append(changes, change)
 		}
 	}
+	slices.SortFunc(changes, func(a, b client.PendingChange) int { return cmp.Compare(a.Version, b.Version) })
 	return changes, ctx.Err()
 }
 
