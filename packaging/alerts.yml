@@ -169,3 +169,26 @@ groups:
           severity: warning
         annotations:
           summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
+
+      - alert: FabricGatewayDisconnected
+        expr: min(fabric_gateways{state="disconnected"} and on (instance) fabric_consensus_has_quorum == 1) > 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: The switches of {{ $value }} gateways are disconnected. Run fabricctl host list --gateways.
+
+      - alert: FabricAddressPoolLow
+        expr: max by (pool) (fabric_pool_addresses{state="free"}) < 0.05 * max by (pool) (sum by (pool, instance) (fabric_pool_addresses))
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: Address pool {{ $labels.pool }} has only {{ $value }} free addresses. Run fabricctl address-pool list.
+
+      - alert: FabricPublicIPsDisabled
+        expr: max(fabric_disabled_public_ips) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: A restore has disabled {{ $value }} public IPs. Run fabricctl backup restore-status.

@@ -66,14 +66,15 @@ type HostCounters struct {
 
 // A TraceRequest describes the first packet of a connection.
 type TraceRequest struct {
-	Port            string `json:"port" doc:"Name of the sending port."`
+	Port            string `json:"port" doc:"Name of the sending port, or with inbound of the receiving port."`
 	SourceIP        string `json:"source_ip,omitzero" doc:"Defaults to the address of the sending port."`
-	DestinationIP   string `json:"destination_ip"`
+	DestinationIP   string `json:"destination_ip,omitzero" doc:"Required, except that inbound defaults to the port's public address."`
 	Protocol        string `json:"protocol" doc:"As in a rule."`
 	SourcePort      uint16 `json:"source_port,omitzero"`
 	DestinationPort uint16 `json:"destination_port,omitzero"`
 	ICMPType        *uint8 `json:"icmp_type,omitzero" doc:"Defaults to 8, an echo request."`
 	ICMPCode        uint8  `json:"icmp_code,omitzero"`
+	Inbound         bool   `json:"inbound,omitzero" doc:"The packet comes from source_ip in the outside, through a gateway."`
 }
 
 // Values of TraceResult.Verdict.
@@ -88,6 +89,9 @@ type Trace struct {
 	Desired     TraceResult  `json:"desired" doc:"By the latest committed version."`
 	Source      *TraceResult `json:"source,omitzero" doc:"By the table installed on the sending port's switch. Absent if the port is unbound."`
 	Destination *TraceResult `json:"destination,omitzero" doc:"By the table installed on the receiving port's switch. Absent if there is none."`
+
+	PublicAddress string        `json:"public_address,omitzero" doc:"The port's address in the outside, if the packet passes a gateway."`
+	Gateways      []TraceResult `json:"gateways,omitzero" doc:"Whether the table of each unfenced gateway maps that address to the port. A tenant token gets each distinct result once."`
 }
 
 // A TraceResult is the verdict of one table.

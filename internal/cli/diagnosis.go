@@ -95,7 +95,13 @@ func printTrace(i *invocation, trace client.Trace) {
 			rows = append(rows, row)
 		}
 	}
+	for index := range trace.Gateways {
+		rows = append(rows, traceRow{"gateway", &trace.Gateways[index]})
+	}
 	traceTable.printRows(i, rows...)
+	if trace.PublicAddress != "" {
+		i.printLine("public address: %s", trace.PublicAddress)
+	}
 }
 
 func (a *application) newTraceCommand() *cobra.Command {
@@ -103,6 +109,9 @@ func (a *application) newTraceCommand() *cobra.Command {
 	command := newReadCommand(a, "trace PORT DESTINATION_IP", "Explain the verdict for a packet, by the desired state and on both switches",
 		func(i *invocation) (client.Trace, error) {
 			packet.Port, packet.DestinationIP, packet.Protocol = i.arguments[0], i.arguments[1], strings.ToLower(packet.Protocol)
+			if packet.Inbound {
+				packet.SourceIP, packet.DestinationIP = packet.DestinationIP, ""
+			}
 			if client.HasPorts(client.ParseProtocol(packet.Protocol)) && !i.flags.Changed("destination-port") {
 				return client.Trace{}, errors.New("set --destination-port, or --protocol icmp")
 			}
@@ -123,5 +132,7 @@ func (a *application) newTraceCommand() *cobra.Command {
 	flags.Uint16Var(&packet.DestinationPort, "destination-port", 0, "TCP, UDP or SCTP destination `port`")
 	flags.Uint16Var(&packet.SourcePort, "source-port", 0, "TCP, UDP or SCTP source `port`")
 	flags.StringVar(&packet.SourceIP, "source-ip", "", "source `address` (default: the primary address of PORT)")
+	flags.BoolVar(&packet.Inbound, "inbound", false, "trace from the given IP, in the outside, to the public address of PORT")
+	command.MarkFlagsMutuallyExclusive("inbound", "source-ip")
 	return command
 }

@@ -97,6 +97,29 @@ func TestOperatorConsole(t *testing.T) {
 	b.waitForText("auditor (read-only)", "Pending changes known to this replica")
 }
 
+func TestConsoleShowsPublicAddresses(t *testing.T) {
+	b := startBrowser(t)
+	fabric := startCluster(t)
+	_, err := fabric.Client.Commit(t.Context(),
+		client.Operation{Type: client.OperationHostUpdate, Name: "host-c", Gateway: new(true)},
+		client.Operation{Type: client.OperationAddressPoolCreate, Name: "public", CIDR: "203.0.113.0/24"},
+		client.Operation{Type: client.OperationPublicIPCreate, Tenant: tenantName, PublicIP: &client.PublicIP{
+			Name: "nat", Target: &client.PublicIPTarget{Network: "main"},
+		}})
+	require.NoError(t, err)
+	b.loadURL(fabric.GetURLs()[0])
+	b.signIn(fabric.Token)
+	b.clickElement("nav [href='#/hosts']")
+	b.waitForText("Gateways", "203.0.113.0/24", "255")
+	b.evaluate("location.hash = '#/tenants/' + encodeURIComponent(%q)", tenantName)
+	b.waitForText("203.0.113.0:2048–3071", "network main", "61 free blocks")
+	b.clickElement("td [href$='port=client']")
+	b.setInput("[name=destination_ip]", "198.51.100.7")
+	b.setInput("[name=direction]", "inbound")
+	b.clickElement("[type=submit]")
+	b.waitForText("198.51.100.7 to "+tenantName+"/client", "Gateway for 203.0.113.0", "ingress_denied")
+}
+
 func TestTenantConsole(t *testing.T) {
 	b := startBrowser(t)
 	fabric := startCluster(t)

@@ -22,7 +22,7 @@ interface LatencySample { time: string; change_count: number; p50_ms: number; p9
 interface HostStatus {
   name: string; rack?: string; tunnel_address: string; fenced: boolean; port_count: number;
   connected: boolean; applied_version: number | null; pending_version?: number; pending_ms?: number;
-  reason?: string; detail?: string; replica?: string; software_version?: string;
+  reason?: string; detail?: string; replica?: string; software_version?: string; gateway?: boolean;
 }
 
 interface HostCounters { counters: Record<string, number>; drops: Record<string, number> }
@@ -34,7 +34,15 @@ interface Network { name: string; cidr: string; id: number }
 interface Port {
   name: string; network: string; host?: string; migration_host?: string;
   mac: string; ip: string; additional_ips?: string[]; groups?: string[]; disabled?: boolean;
+  outside?: { status: string; address?: string; first_port?: number; last_port?: number };
 }
+
+interface PublicIP {
+  name: string; address: string; pool: string; target?: Record<string, string>; disabled?: boolean;
+  shared_usage?: { free_block_count: number; waiting_port_count: number };
+}
+
+interface AddressPool { name: string; cidr: string; usage: { allocated_count: number; quarantined_count: number; free_count: number } }
 
 interface HostPort extends Port { tenant: string }
 
@@ -46,9 +54,9 @@ interface Rule {
 
 interface Peering { a: string; b: string; a_id?: number; b_id?: number; state: string }
 
-interface Policy { tenant: Tenant; networks: Network[]; ports: Port[]; rules: Rule[]; peerings: Peering[] }
+interface Policy { tenant: Tenant; networks: Network[]; ports: Port[]; rules: Rule[]; peerings: Peering[]; public_ips?: PublicIP[] }
 
-interface Trace { desired: TraceResult; source?: TraceResult; destination?: TraceResult }
+interface Trace { desired: TraceResult; source?: TraceResult; destination?: TraceResult; public_address?: string; gateways?: TraceResult[] }
 
 interface TraceResult {
   host?: string; version?: number; verdict: string; reason?: string;

@@ -153,3 +153,8 @@ func (t *transaction) revokeBlocks(publicIP *PublicIP) {
 		t.setOutsideAccess(t.FindPort(publicIP.NetworkID, blocks.findOwnerID(publicIP.Address, firstPort)), flowtable.OutsideAccess{})
 	}
 }
+
+// LacksBlock reports whether a port has no outside access only because the shared addresses of its network are full.
+func (s *State) LacksBlock(port *Port) bool {
+	return s.networksByID[port.NetworkID].blocks != nil && port.GetPublicAddress().AllocationID == 0
+}

@@ -349,11 +349,11 @@ func formatPublicIPRecord(names nameResolver, publicIP *PublicIP) apitypes.Publi
 // formatPortOutside returns nil if neither the port nor its network has a public IP.
 func (s *State) formatPortOutside(port *Port) *apitypes.PortOutside {
 	network, public := s.networksByID[port.NetworkID], port.GetPublicAddress()
-	if public.AllocationID == 0 {
-		if network.blocks == nil {
-			return nil
-		}
+	if s.LacksBlock(port) {
 		return &apitypes.PortOutside{Status: apitypes.OutsideBlocksExhausted}
+	}
+	if public.AllocationID == 0 {
+		return nil
 	}
 	publicIP := publicIPKind.findInNetwork(network, public.AllocationID)
 	result := &apitypes.PortOutside{

@@ -161,3 +161,15 @@ func (t *Table) SelectMapping(address netip.Addr, hash uint32) (MappingView, boo
 	}
 	return last, true
 }
+
+func (t *Table) traceMapping(flow *Flow) DropReason {
+	view, _ := t.FindMapping(flow.DestinationIP, flow.DestinationPort)
+	reason := DropNoDestination
+	for target := range view.Targets {
+		if target.PortID == flow.DestinationPortID && NewOutsideID(view.AllocationID, view.IsShared()) == flow.SourcePortID {
+			return DropNone
+		}
+		reason = DropStaleTunnel
+	}
+	return reason
+}

@@ -1,6 +1,6 @@
 package flowtable
 
-// DecideByScan returns the decision of the table with sets for a flow from a local port, without building that table.
+// DecideByScan returns the decision of the table with sets for a flow from a local port or a gateway, without building that table.
 // It scans the sets for the few entries that decide, so its memory does not depend on their size.
 func DecideByScan(hostID uint64, flow *Flow, sets ...*EntrySet) Decision {
 	subsets := make([]*EntrySet, len(sets))
@@ -31,6 +31,9 @@ func (s *EntrySet) selectPathEntries(flow *Flow) *EntrySet {
 		subset.put(entry)
 	}
 	for _, entry := range s.iterateKind(KindVirtualIP) {
+		subset.put(entry)
+	}
+	for _, entry := range s.iterateKind(KindGateway) {
 		subset.put(entry)
 	}
 	portIDs := map[uint64]bool{flow.SourcePortID: true, flow.DestinationPortID: true}

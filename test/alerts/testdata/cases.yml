@@ -265,3 +265,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="FabricRelayUnreachable"}', value: 1}
           - {labels: '{alertname="FabricVotersServeSwitches"}', value: 1}
+  - name: a gateway is lost after a restore, and a pool fills with quarantined addresses
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum{instance="a"}', values: 1x20}
+      - {series: 'fabric_gateways{instance="a", state="disconnected"}', values: 1x20}
+      - {series: 'fabric_disabled_public_ips{instance="a"}', values: 2x20}
+      - {series: 'fabric_pool_addresses{instance="a", pool="full", state="free"}', values: 4x20}
+      - {series: 'fabric_pool_addresses{instance="a", pool="full", state="quarantined"}', values: 96x20}
+      - {series: 'fabric_pool_addresses{instance="a", pool="spare", state="free"}', values: 6x20}
+      - {series: 'fabric_pool_addresses{instance="a", pool="spare", state="allocated"}', values: 94x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples:
+          - {labels: '{alertname="FabricGatewayDisconnected"}', value: 1}
+          - {labels: '{alertname="FabricAddressPoolLow"}', value: 1}
+          - {labels: '{alertname="FabricPublicIPsDisabled"}', value: 1}

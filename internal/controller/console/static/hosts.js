@@ -3,6 +3,7 @@
 import { callApi, listItems } from "./api.js";
 import { createBadge, createElement, createLegend, createLink, createNote, createSection, createStatistics, fillElement } from "./dom.js";
 import { compareNames, formatAddresses, formatDuration, formatError, formatNumber } from "./format.js";
+import { createGatewaySections } from "./outside.js";
 import { createFilteredSection, createTable, getTableState } from "./table.js";
 
 const COUNTER_TIMEOUT_MS = 300;
@@ -82,6 +83,10 @@ export async function renderHosts({ view }) {
       "Oldest pending version": (host) => host.pending_version ? formatNumber(host.pending_version) : "",
       Ports: (host) => formatNumber(host.port_count),
     }, "None.", getTableState(view, "Lagging"))),
+    await createGatewaySections(hosts.filter((host) => host.gateway), {
+      Host: (host) => createLink("hosts", host.name),
+      State: (host) => createBadge(getHostSeverity(host), describeHost(host)),
+    }),
   ];
 }
 

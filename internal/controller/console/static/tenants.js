@@ -4,6 +4,7 @@ import { callApi, listItems } from "./api.js";
 import { createBadge, createElement, createLink } from "./dom.js";
 import { compareNames, formatAddresses, formatNumber } from "./format.js";
 import { createHostLinks } from "./hosts.js";
+import { createPublicIPSection, describeOutside } from "./outside.js";
 import { createFilteredSection } from "./table.js";
 import { getTraceLocation } from "./trace.js";
 
@@ -32,6 +33,8 @@ export async function renderTenant({ identity, name, view }) {
   }
   /** @type {Columns<Port>} */
   const hostColumn = identity.tenant ? {} : { Host: createHostLinks };
+  /** @type {Columns<Port>} */
+  const outsideColumn = policy.public_ips?.length ? { Outside: describeOutside } : {};
   return [
     createElement("h1", {}, name, createBadge("neutral", `version ${formatNumber(policy.tenant.version)}`)),
     createElement("div", { class: "columns" },
@@ -50,11 +53,13 @@ export async function renderTenant({ identity, name, view }) {
       Name: (port) => port.disabled ? `${port.name} (disabled)` : port.name,
       Network: (port) => port.network,
       IP: formatAddresses,
+      ...outsideColumn,
       MAC: (port) => port.mac,
       Groups: (port) => port.groups?.join(", ") ?? "",
       ...hostColumn,
       "": (port) => createElement("a", { href: getTraceLocation({ tenant: name, port: port.name }) }, "Trace"),
     }),
+    createPublicIPSection(view, policy.public_ips),
     ...createOtherSections(view, policy),
   ];
 }
@@ -66,7 +71,7 @@ export async function renderTenant({ identity, name, view }) {
  */
 function createOtherSections(view, policy) {
   return Object.entries(policy)
-    .filter(([key, value]) => Array.isArray(value) && value.length > 0 && !["networks", "peerings", "rules", "ports"].includes(key))
+    .filter(([key, value]) => Array.isArray(value) && value.length > 0 && !["networks", "peerings", "rules", "ports", "public_ips"].includes(key))
     .map(([key, /** @type {Record<string, unknown>[]} */ resources]) => {
       /** @type {Columns<Record<string, unknown>>} */
       const columns = {};

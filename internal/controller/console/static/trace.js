@@ -28,6 +28,9 @@ export async function renderTrace({ identity, query }) {
   const createInput = (name, attributes = { required: "" }) => createElement("input", { name, value: initial[name] ?? "", ...attributes });
   const protocol = createElement("select", { name: "protocol" }, ...PROTOCOLS.map((name) => createElement("option", {}, name)));
   protocol.value = initial.protocol;
+  const direction = createElement("select", { name: "direction" },
+    createElement("option", { value: "" }, "port to IP"), createElement("option", { value: "inbound" }, "outside IP to port"));
+  direction.value = initial.direction ?? "";
 
   const output = createElement("div", { id: "trace-result" }, initial.destination_ip ? await runTrace(initial) : "");
   let latestTraceId = 0;
@@ -35,6 +38,7 @@ export async function renderTrace({ identity, query }) {
     createField("Tenant", createInput("tenant")),
     createField("Sending port", createInput("port")),
     createField("Destination IP", createInput("destination_ip")),
+    createField("Direction", direction),
     createField("Protocol", protocol),
     createField("Destination port", createInput("destination_port", { type: "number", min: 0, max: MAX_PORT })),
   ], async (values) => {
@@ -53,11 +57,13 @@ export async function renderTrace({ identity, query }) {
 async function runTrace(values) {
   try {
     const destinationPort = PROTOCOLS_WITH_PORTS.includes(values.protocol) ? parsePort(values.destination_port) : undefined;
-    const packet = `${values.tenant}/${values.port} to ${values.destination_ip}, ${values.protocol}`;
+    const isInbound = values.direction === "inbound";
+    const ends = [`${values.tenant}/${values.port}`, values.destination_ip];
+    const packet = `${(isInbound ? ends.reverse() : ends).join(" to ")}, ${values.protocol}`;
     const title = destinationPort === undefined ? `Verdict for ${packet}` : `Verdict for ${packet} port ${destinationPort}`;
     return createVerdictSection(title, await callApi(["tenants", values.tenant, "trace"], {
       port: values.port,
-      destination_ip: values.destination_ip,
+      ...isInbound ? { source_ip: values.destination_ip, inbound: true } : { destination_ip: values.destination_ip },
       protocol: values.protocol,
       destination_port: destinationPort,
     }));
@@ -80,7 +86,8 @@ function parsePort(text) {
  */
 function createVerdictSection(title, trace) {
   const rows = Object.entries({ "Desired state": trace.desired, "Sending switch": trace.source, "Receiving switch": trace.destination })
-    .flatMap(([table, result]) => result ? [{ table, ...result }] : []);
+    .flatMap(([table, result]) => result ? [{ table, ...result }] : [])
+    .concat((trace.gateways ?? []).map((result) => ({ table: `Gateway for ${trace.public_address}`, ...result })));
   return createSection(title, createTable(rows, {
     Table: (row) => row.table,
     Host: (row) => row.host ? createLink("hosts", row.host) : "",

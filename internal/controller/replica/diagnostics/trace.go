@@ -29,6 +29,7 @@ type tracedFlow struct {
 	segments []*flowtable.EntrySet
 	// hiddenPeerID is the destination's network, if the actor cannot read it.
 	hiddenPeerID uint64
+	outside      outsidePath
 }
 
 // Trace returns the verdict for the first packet of a connection, by the desired state and by the
@@ -40,6 +41,9 @@ func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, r
 	}
 	if err = c.replica.CheckReady(ctx); err != nil {
 		return trace, err
+	}
+	if request.Inbound {
+		return c.traceInbound(ctx, actor, tenant, request, traced.flow)
 	}
 	c.replica.ReadSegments(func(state *intent.State, compiled *compiler.Compiler) {
 		var port *intent.Port
@@ -63,6 +67,11 @@ func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, r
 	}
 	trace.Desired = c.describeDecision(actor, traced.version, protocol.NewDecision(&desired))
 
+	if traced.outside.lacksBlock && desired.Drop == flowtable.DropNoDestination && len(traced.segments) == 1 &&
+		!traced.outside.networkCIDR.Contains(traced.flow.DestinationIP) {
+		trace.Desired.Reason = client.OutsideBlocksExhausted
+	}
+
 	var queries sync.WaitGroup
 	queries.Go(func() { trace.Source = c.traceInstalled(ctx, actor, traced.hostID, traced.flow) })
 	hasDestination := trace.Desired.Ingress != nil
@@ -72,6 +81,9 @@ func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, r
 		hasDestination = hasDestination && trace.Source.Verdict == client.VerdictDeliver
 	}
 	switch {
+	case desired.Translation.NAT.IsSet():
+		traced.outside.isSenderFenced = desired.Source.Bindings[sourceIndex].Fenced
+		c.completeOutsideTrace(ctx, actor, &traced.outside, &trace)
 	case !hasDestination:
 	case actor.TenantID != 0 && desired.Source.Bindings[sourceIndex].Fenced:
 		// The packet passes the fence only within its host, so its fate would reveal whether the two ports share one.
@@ -108,7 +120,10 @@ func parseFlow(request client.TraceRequest) (flow flowtable.Flow, err error) {
 	if flow.Protocol == 0 {
 		return flow, newFieldError("protocol", request.Protocol, client.ProtocolSyntax)
 	}
-	if flow.DestinationIP, err = parseIPv4("destination_ip", request.DestinationIP); err == nil && request.SourceIP != "" {
+	if !request.Inbound || request.DestinationIP != "" {
+		flow.DestinationIP, err = parseIPv4("destination_ip", request.DestinationIP)
+	}
+	if err == nil && (request.Inbound || request.SourceIP != "") {
 		flow.SourceIP, err = parseIPv4("source_ip", request.SourceIP)
 	}
 	return flow, err
@@ -132,7 +147,7 @@ func (t *tracedFlow) attachSource(state *intent.State, compiled *compiler.Compil
 	if !t.flow.SourceIP.IsValid() {
 		t.flow.SourceIP = port.Addresses[0]
 	}
-	t.hostID, t.version = port.HostID, state.Version()
+	t.hostID, t.version, t.outside = port.HostID, state.Version(), readOutsidePath(state, port)
 	t.segments = []*flowtable.EntrySet{compiled.GetSegment(port.NetworkID)}
 	for peerID := range state.PeerIDs(port.NetworkID) {
 		for _, cidr := range state.GetNetworkByID(peerID).CIDRs {
@@ -181,6 +196,12 @@ func (c *Client) describeDecision(actor intent.Actor, version uint64, decision *
 			result.DestinationPort = tenant.Name + "/" + port.Name
 		}
 	})
+	// The outside has no rules.
+	if decision.Egress.NetworkId == 0 {
+		result.Egress = nil
+	} else if decision.Ingress.NetworkId == 0 {
+		result.Ingress = nil
+	}
 	return result
 }
 
