@@ -30,6 +30,8 @@ const (
 		{"type":"port_create","tenant":"acme","port":{"name":"b","network":"a","host":"$host_1"}},
 		{"type":"virtual_ip_put","tenant":"acme","virtual_ip":{"name":"a","network":"a","ip":"10.0.0.9","ports":["a","b"]}},
 		{"type":"route_put","tenant":"acme","route":{"name":"a","network":"a","destination_cidr":"10.8.0.0/15","next_hop":{"port":"b"}}},
+		{"type":"public_ip_create","tenant":"acme","public_ip":{"name":"a","address":"203.0.113.1","target":{"port":"a"}}},
+		{"type":"public_ip_create","tenant":"acme","public_ip":{"name":"b","address":"203.0.113.2"}},
 		{"type":"tenant_create","tenant":"partner","networks":[{"name":"a","cidr":"10.9.0.0/24"}]},
 		{"type":"port_create","tenant":"partner","port":{"name":"$private_name","network":"a","host":"$host_2"}},
 		{"type":"rule_put","tenant":"partner",
@@ -40,6 +42,7 @@ const (
 		{"type":"tenant_create","tenant":"stranger","networks":[{"name":"a","cidr":"10.0.0.0/24"},{"name":"b","cidr":"10.8.0.0/24"}]},
 		{"type":"port_create","tenant":"stranger","port":{"name":"a","network":"a","host":"$host_0","groups":["g"]}},
 		{"type":"port_create","tenant":"stranger","port":{"name":"b","network":"b","host":"$host_1"}},
+		{"type":"public_ip_create","tenant":"stranger","public_ip":{"name":"a","pool":"other","target":{"network":"a"}}},
 		{"type":"peering_create","tenant":"stranger","a":"stranger/b","b":"partner/a"}`
 )
 
@@ -68,6 +71,9 @@ func startFabric(t *testing.T, isShared bool) *fabric {
 	f.transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}}
 	f.transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(authority)
 	t.Cleanup(f.transport.CloseIdleConnections)
+	f.requireCommitted(t, `{"type":"address_pool_create","name":"public","cidr":"203.0.113.0/24"}`,
+		`{"type":"address_pool_create","name":"other","cidr":"198.51.100.0/24"}`,
+		`{"type":"host_update","name":"$host_1","gateway":true}`, `{"type":"host_update","name":"$host_2","gateway":true}`)
 	return f
 }
 

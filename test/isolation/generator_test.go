@@ -59,14 +59,14 @@ var values = map[string][]string{
 
 	"peer":         {subject + "/b", stranger + "/a", stranger + "/b", partner + "/a", partner + "/hidden"},
 	"cidr":         {"10.0.0.0/24", "10.0.1.0/24", "10.0.2.0/24"},
-	"ip":           {"10.0.0.2", "10.0.0.3", "10.0.0.9", "10.0.1.2", "10.9.0.2", "10.9.0.3", "10.8.0.2"},
+	"ip":           {"10.0.0.2", "10.0.0.3", "10.0.0.9", "10.0.1.2", "10.9.0.2", "10.9.0.3", "10.8.0.2", "198.51.100.0"},
 	"mac":          {"02:00:00:00:00:01", "02:00:00:00:00:02"},
 	"action":       {"allow", "deny"},
 	"direction":    {"ingress", "egress"},
 	"precondition": {"", "", "", `,"expected_id":$foreign_id`, `,"expected_version":$foreign_version`, `,"expected_version":$own_version`},
 	"remote":       {"", `,"remote_group":"g"`, `,"remote_network":$foreign_id`, `,"remote_cidr":"10.0.0.0/8"`},
 	"peering":      {"peering_request", "peering_request", "peering_create", "peering_accept", "peering_delete"},
-	"deletion":     {"rule_delete", "port_delete", "network_delete", "route_delete", "virtual_ip_delete"},
+	"deletion":     {"rule_delete", "port_delete", "network_delete", "route_delete", "virtual_ip_delete", "public_ip_detach", "public_ip_delete"},
 	"prefix":       {"0.0.0.0/0", "10.8.0.0/15", "10.0.0.0/24"},
 	"hop":          {"port", "virtual_ip"},
 	"placement":    {"$host_0", "$host_1", "$host_2"},
@@ -90,6 +90,8 @@ var (
 		`{"type":"{peering}","tenant":"acme","a":"acme/a","b":"{peer}"}`,
 		`{"type":"virtual_ip_put","tenant":"{tenant}","virtual_ip":{"name":"{name}","network":"a","ports":["{name}"]}{precondition}}`,
 		`{"type":"route_put","tenant":"{tenant}","route":{"name":"{name}","network":"a","destination_cidr":"{prefix}","next_hop":{"{hop}":"{name}"}}}`,
+		`{"type":"public_ip_attach","tenant":"{tenant}","name":"{name}","target":{"port":"{name}"}{precondition}}`,
+		`{"type":"public_ip_attach","tenant":"{tenant}","name":"{name}","target":{"network":"{network}"}}`,
 		`{"type":"token_delete","name":"{name}"}`,
 	}
 	visibleOperations = []string{

@@ -67,6 +67,9 @@ func (t *transaction) awaitGatewayIsolation(segmentID uint64) {
 
 func (t *transaction) markMappingChanged(address netip.Addr, firstPort uint16) {
 	t.markEntryChanged(flowtable.GatewayTableID, flowtable.KindMapping, flowtable.GetMappingID(address, firstPort))
+	if t.tenant != nil {
+		collection.SetMapValue(&t.mappedTenantIDs, t.tenant.ID, true)
+	}
 }
 
 func (t *transaction) markAllocationChanged(previous, next *PublicIP) {

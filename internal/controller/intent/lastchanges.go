@@ -139,21 +139,7 @@ func (t *transaction) awaitHostIsolation(host *Host) {
 // commitLastChanges updates lastChanges, and returns the scope of the version for each tenant that it wrote. The
 // affected networks of the other tenants are the provider's scope. Both lists of ids must be sorted.
 func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) []history.TenantScope {
-	for _, hostID := range t.departedHostIDs {
-		if t.hostsByID[hostID] != nil {
-			if previous, existed := t.lastChanges.departures.Set(hostID, t.version); existed {
-				t.changes.departures.RecordRemoval(departure{hostID, previous})
-			}
-			t.changes.departures.RecordAddition(departure{hostID, t.version})
-		}
-	}
-	for _, hostID := range t.writtenHostIDs {
-		if t.hostsByID[hostID] == nil {
-			if previous, existed := t.lastChanges.departures.Delete(hostID); existed {
-				t.changes.departures.RecordRemoval(departure{hostID, previous})
-			}
-		}
-	}
+	t.commitDepartures()
 	scopes := t.buffers.scopes[:0]
 	t.buffers.scope.NetworkIds = t.buffers.scopeNetworkIDs[:0]
 	for index, tenantID := range tenantIDs {
@@ -168,11 +154,7 @@ func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) 
 		tenantID := cmp.Or(t.networksByID[networkID], t.deletedNetworks[networkID]).getTenantID()
 		if index, isWritten := slices.BinarySearch(tenantIDs, tenantID); isWritten {
 			t.addToScope(scopes[index], networkID)
-		} else if networkID == flowtable.GatewayTableID && len(scopes) > 0 { // It holds the addresses of every tenant.
-			for _, scope := range scopes {
-				t.addToScope(scope, networkID)
-			}
-		} else {
+		} else if networkID != flowtable.GatewayTableID || !t.addGatewaysToScopes(scopes) {
 			otherNetworkIDs = append(otherNetworkIDs, networkID)
 		}
 	}
@@ -196,4 +178,33 @@ func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) 
 func (t *transaction) addToScope(scope history.TenantScope, networkID uint64) {
 	scope.Scope.NetworkIds = append(scope.Scope.NetworkIds, networkID)
 	t.setNetworkVersion(networkVersion{scope.TenantID, networkID, t.version})
+}
+
+func (t *transaction) commitDepartures() {
+	for _, hostID := range t.departedHostIDs {
+		if t.hostsByID[hostID] != nil {
+			if previous, existed := t.lastChanges.departures.Set(hostID, t.version); existed {
+				t.changes.departures.RecordRemoval(departure{hostID, previous})
+			}
+			t.changes.departures.RecordAddition(departure{hostID, t.version})
+		}
+	}
+	for _, hostID := range t.writtenHostIDs {
+		if t.hostsByID[hostID] == nil {
+			if previous, existed := t.lastChanges.departures.Delete(hostID); existed {
+				t.changes.departures.RecordRemoval(departure{hostID, previous})
+			}
+		}
+	}
+}
+
+// addGatewaysToScopes makes the tenants whose mappings the transaction has changed await the gateways. It returns false if there is none.
+func (t *transaction) addGatewaysToScopes(scopes []history.TenantScope) (isAdded bool) {
+	for _, scope := range scopes {
+		if t.mappedTenantIDs[scope.TenantID] {
+			t.addToScope(scope, flowtable.GatewayTableID)
+			isAdded = true
+		}
+	}
+	return isAdded
 }

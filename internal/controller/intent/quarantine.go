@@ -232,8 +232,9 @@ func (t *transaction) disableUnconfirmedAddresses() {
 		}
 	}
 	for _, publicIP := range unconfirmed {
+		t.tenant = t.tenantsByID[publicIP.TenantID]
 		t.setPublicIPDisabled(publicIP, true)
 		t.writtenTenantIDs = append(t.writtenTenantIDs, publicIP.TenantID)
 	}
-	t.metadata.ConfirmedAddresses = nil
+	t.tenant, t.metadata.ConfirmedAddresses = nil, nil
 }

@@ -84,6 +84,7 @@ type transaction struct {
 	writtenHostIDs       []uint64
 	resumedHostIDs       []uint64 // See resumeFormerID.
 	writtenTenantIDs     []uint64
+	mappedTenantIDs      map[uint64]bool // Those whose operations changed the gateways' table.
 	notifiedTenantIDs    []uint64
 	writtenRules         []writtenRule
 	suspendedRules       []*Rule                   // Removed from a conflictIndex until the conflict check ends.
