@@ -47,8 +47,9 @@ func (PublicIP) GetCollectionName() string { return "public-ips" }
 
 // A PublicIPTarget has exactly one field.
 type PublicIPTarget struct {
-	Port    string `json:"port,omitempty" doc:"One-to-one NAT for the primary address of this port."`
-	Network string `json:"network,omitempty" doc:"Shared outbound NAT for the ports of this network that have no public IP."`
+	Port      string `json:"port,omitempty" doc:"One-to-one NAT for the primary address of this port."`
+	VirtualIP string `json:"virtual_ip,omitempty" doc:"One-to-one NAT for this virtual IP, on whichever candidate owns it."`
+	Network   string `json:"network,omitempty" doc:"Shared outbound NAT for the ports of this network that have no public IP."`
 }
 
 // SharedUsage describes the port blocks of an address that a network shares.

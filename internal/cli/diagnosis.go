@@ -106,11 +106,14 @@ func printTrace(i *invocation, trace client.Trace) {
 
 func (a *application) newTraceCommand() *cobra.Command {
 	packet := client.TraceRequest{ICMPType: new(uint8)}
+	var publicAddress string
 	command := newReadCommand(a, "trace PORT DESTINATION_IP", "Explain the verdict for a packet, by the desired state and on both switches",
 		func(i *invocation) (client.Trace, error) {
 			packet.Port, packet.DestinationIP, packet.Protocol = i.arguments[0], i.arguments[1], strings.ToLower(packet.Protocol)
 			if packet.Inbound {
-				packet.SourceIP, packet.DestinationIP = packet.DestinationIP, ""
+				packet.SourceIP, packet.DestinationIP = packet.DestinationIP, publicAddress
+			} else if publicAddress != "" {
+				return client.Trace{}, errors.New("--public-address needs --inbound")
 			}
 			if client.HasPorts(client.ParseProtocol(packet.Protocol)) && !i.flags.Changed("destination-port") {
 				return client.Trace{}, errors.New("set --destination-port, or --protocol icmp")
@@ -133,6 +136,7 @@ func (a *application) newTraceCommand() *cobra.Command {
 	flags.Uint16Var(&packet.SourcePort, "source-port", 0, "TCP, UDP or SCTP source `port`")
 	flags.StringVar(&packet.SourceIP, "source-ip", "", "source `address` (default: the primary address of PORT)")
 	flags.BoolVar(&packet.Inbound, "inbound", false, "trace from the given IP, in the outside, to the public address of PORT")
+	flags.StringVar(&publicAddress, "public-address", "", "with --inbound: the public `address` of a virtual IP of PORT")
 	command.MarkFlagsMutuallyExclusive("inbound", "source-ip")
 	return command
 }

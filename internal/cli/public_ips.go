@@ -29,6 +29,8 @@ func formatPublicIPTarget(publicIP client.PublicIP) any {
 		return ""
 	case target.Port != "":
 		return "port/" + target.Port
+	case target.VirtualIP != "":
+		return "virtual-ip/" + target.VirtualIP
 	default:
 		return "network/" + target.Network
 	}
@@ -95,7 +97,8 @@ func (a *application) newPublicIPCommand() *cobra.Command {
 func addTargetFlags(command *cobra.Command, target *client.PublicIPTarget) (flagNames []string) {
 	command.Flags().StringVar(&target.Port, "port", "", "`name` of a port, for one-to-one NAT")
 	command.Flags().StringVar(&target.Network, "network", "", "`name` of a network, for shared outbound NAT")
-	flagNames = []string{"port", "network"}
+	command.Flags().StringVar(&target.VirtualIP, "virtual-ip", "", "`name` of a virtual IP, for one-to-one NAT")
+	flagNames = []string{"port", "network", "virtual-ip"}
 	command.MarkFlagsMutuallyExclusive(flagNames...)
 	return flagNames
 }

@@ -32,8 +32,11 @@ func getTarget(publicIP *client.PublicIP) client.PublicIPTarget {
 // planPublicIP attaches in the final steps, after every detachment, so that two addresses can exchange their targets.
 func planPublicIP(p *tenantPlanner, c change[client.PublicIP]) error {
 	desired, current := &c.resource, c.current
-	if port := getTarget(desired).Port; p.options.Prune && port != "" && getSection[client.Port](p.desired).isOmitted(port) {
-		return c.source.newError("target", "port %q is not listed in ports, so pruning would delete it", port)
+	if err := cmp.Or(
+		checkReferenceKept[client.Port](p, c.source, "target", getTarget(desired).Port),
+		checkReferenceKept[client.VirtualIP](p, c.source, "target", getTarget(desired).VirtualIP),
+	); err != nil {
+		return err
 	}
 	if c.exists {
 		desired.Pool, desired.Address = cmp.Or(desired.Pool, current.Pool), cmp.Or(desired.Address, current.Address)

@@ -112,7 +112,7 @@ func encodePort(state *intent.State, port *intent.Port) flowtable.Entry {
 func encodeRule(rule *intent.Rule) flowtable.Entry { return rule.ToEntry().Encode() }
 
 func encodeVirtualIP(_ *intent.State, virtualIP *record.VirtualIP) flowtable.Entry {
-	return flowtable.VirtualIP{ID: virtualIP.ID, Address: virtualIP.Address, PortIDs: virtualIP.PortIDs}.Encode()
+	return flowtable.VirtualIP{ID: virtualIP.ID, Address: virtualIP.Address, PortIDs: virtualIP.PortIDs, Public: virtualIP.Public}.Encode()
 }
 
 func encodeRoute(_ *intent.State, route *record.Route) flowtable.Entry {

@@ -98,8 +98,14 @@ func (t *transaction) markNetworkMappingsChanged(network *networkIndex) {
 
 // markPortMappingsChanged ignores a nil port.
 func (t *transaction) markPortMappingsChanged(port *Port) {
-	if port.NeedsGateways() {
-		t.markMappingChanged(port.GetPublicAddress().Address, port.Outside.Shared.FirstPort)
+	if !port.NeedsGateways() {
+		return
+	}
+	if public := port.GetPublicAddress(); public.AllocationID != 0 {
+		t.markMappingChanged(public.Address, port.Outside.Shared.FirstPort)
+	}
+	for _, address := range port.VirtualPublicAddresses {
+		t.markMappingChanged(address, 0)
 	}
 }
 
@@ -155,12 +161,18 @@ func (s *State) BuildMapping(address netip.Addr, firstPort uint16) (mapping flow
 	if portID != 0 {
 		mapping.MTU, mapping.Targets = network.MTU, s.appendTarget(nil, s.FindPort(network.ID, portID))
 	}
+	if virtualIP := s.FindVirtualIP(allocation.NetworkID, allocation.VirtualIPID); virtualIP != nil {
+		mapping.MTU, mapping.VirtualIPID = network.MTU, virtualIP.ID
+		for _, portID := range virtualIP.PortIDs {
+			mapping.Targets = s.appendTarget(mapping.Targets, s.FindPort(network.ID, portID))
+		}
+	}
 	return mapping, firstPort == 0 || len(mapping.Targets) > 0
 }
 
-// appendTarget leaves out a port that is unbound or disabled.
+// appendTarget leaves out a port that is nil, unbound or disabled.
 func (s *State) appendTarget(targets []flowtable.Target, port *Port) []flowtable.Target {
-	if port.HostID == 0 || port.Disabled {
+	if port == nil || port.HostID == 0 || port.Disabled {
 		return targets
 	}
 	target := flowtable.Target{PortID: port.ID}

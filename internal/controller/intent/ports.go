@@ -157,7 +157,9 @@ func (t *transaction) createPort(operation *apitypes.Operation) *Error {
 func (t *transaction) deletePort(operation *apitypes.Operation) *Error {
 	port, err := portKind.resolveTarget(t, operation)
 	if err == nil {
-		t.removePort(port)
+		portKind.write(t, port, nil)
+		t.detachFromDeletedTarget(port.NetworkID, port.Outside.OneToOne)
+		t.assignFreeBlocks(port.NetworkID)
 	}
 	return err
 }

@@ -31,6 +31,7 @@ var publicIPKind = &recordKind[PublicIP]{
 		names.addPool(p.PoolID)
 		names.addNetwork(p.NetworkID)
 		names.addPort(p.NetworkID, p.PortID)
+		names.addVirtualIP(p.NetworkID, p.VirtualIPID)
 	},
 	identify: func(_ *State, p *PublicIP) recordIdentity {
 		return recordIdentity{id: p.ID, version: p.Version, tenantID: p.TenantID, networkID: p.NetworkID, name: p.Name}
@@ -201,26 +202,39 @@ func (t *transaction) attachToTarget(publicIP *PublicIP, field string, target *a
 }
 
 func (t *transaction) resolveAttachment(publicIP *PublicIP, field string, target *apitypes.PublicIPTarget) (none record.Attachment, _ *Error) {
-	switch {
-	case *target == apitypes.PublicIPTarget{}:
-	case *target == apitypes.PublicIPTarget{Network: target.Network}:
+	switch *target {
+	case apitypes.PublicIPTarget{}:
+	case apitypes.PublicIPTarget{Network: target.Network}:
 		network, err := t.tenant.resolveNetwork(field+".network", target.Network)
 		if err != nil {
 			return none, err
 		}
 		return record.Attachment{NetworkID: network.ID}, nil
-	case *target == apitypes.PublicIPTarget{Port: target.Port}:
+	case apitypes.PublicIPTarget{Port: target.Port}:
 		port := portKind.findByName(t.State, t.tenant, target.Port)
 		if port == nil {
 			return none, syntax.NewNotFoundError(field+".port", portKind.name, target.Port)
 		}
-		if id := port.Outside.OneToOne.AllocationID; id != 0 && id != publicIP.ID {
-			return none, syntax.NewError(CodeStateConflict, field+".port", "port %q already has public IP %q: detach that first",
-				port.Name, publicIPKind.findInNetwork(t.networksByID[port.NetworkID], id).Name)
+		attachment := record.Attachment{NetworkID: port.NetworkID, PortID: port.ID}
+		return attachment, t.checkTargetFree(field+".port", port.NetworkID, port.Name, port.Outside.OneToOne, publicIP)
+	case apitypes.PublicIPTarget{VirtualIP: target.VirtualIP}:
+		virtualIP := virtualIPKind.findByName(t.State, t.tenant, target.VirtualIP)
+		if virtualIP == nil {
+			return none, syntax.NewNotFoundError(field+".virtual_ip", virtualIPKind.name, target.VirtualIP)
 		}
-		return record.Attachment{NetworkID: port.NetworkID, PortID: port.ID}, nil
+		attachment := record.Attachment{NetworkID: virtualIP.NetworkID, VirtualIPID: virtualIP.ID}
+		return attachment, t.checkTargetFree(field+".virtual_ip", virtualIP.NetworkID, virtualIP.Name, virtualIP.Public, publicIP)
 	}
-	return none, syntax.NewError(CodeInvalid, field, "%s needs exactly one of port and network", field)
+	return none, syntax.NewError(CodeInvalid, field, "%s needs exactly one of port, virtual_ip and network", field)
+}
+
+// checkTargetFree requires that the current address of a port or virtual IP is none, or that of publicIP.
+func (t *transaction) checkTargetFree(field string, networkID uint64, name string, current flowtable.PublicAddress, publicIP *PublicIP) *Error {
+	if current.AllocationID == 0 || current.AllocationID == publicIP.ID {
+		return nil
+	}
+	return syntax.NewError(CodeStateConflict, field, "%s %q already has public IP %q: detach that first",
+		field, name, publicIPKind.findInNetwork(t.networksByID[networkID], current.AllocationID).Name)
 }
 
 // setAttachment updates publicIP and the ports that lose or gain its address. It returns the stored record.
@@ -231,18 +245,27 @@ func (t *transaction) setAttachment(publicIP *PublicIP, attachment record.Attach
 	}
 	if previous.IsShared() {
 		t.revokeBlocks(publicIP)
-	} else if previous.PortID != 0 {
-		t.setOutsideAccess(t.FindPort(previous.NetworkID, previous.PortID), flowtable.OutsideAccess{})
 	}
+	t.setTargetAddress(previous, flowtable.PublicAddress{})
 	next := *publicIP
 	next.Version, next.Attachment = t.version, attachment
 	publicIPKind.write(t, publicIP, &next)
-	if attachment.PortID != 0 {
-		t.setOutsideAccess(t.FindPort(attachment.NetworkID, attachment.PortID), flowtable.OutsideAccess{OneToOne: next.GetPublicAddress()})
-	}
+	t.setTargetAddress(attachment, next.GetPublicAddress())
 	t.assignFreeBlocks(previous.NetworkID)
 	t.assignFreeBlocks(attachment.NetworkID)
 	return &next
+}
+
+// setTargetAddress ignores an attachment that is not one-to-one.
+func (t *transaction) setTargetAddress(attachment record.Attachment, public flowtable.PublicAddress) {
+	if attachment.PortID != 0 {
+		t.setOutsideAccess(t.FindPort(attachment.NetworkID, attachment.PortID), flowtable.OutsideAccess{OneToOne: public})
+	} else if attachment.VirtualIPID != 0 {
+		virtualIP := t.FindVirtualIP(attachment.NetworkID, attachment.VirtualIPID)
+		next := *virtualIP
+		next.Public = public
+		t.writeVirtualIP(virtualIP, &next)
+	}
 }
 
 // setOutsideAccess keeps the version of the port, whose owner has not written it. A precondition on it then still holds.
@@ -291,16 +314,14 @@ func (t *transaction) setPublicIPDisabled(publicIP *PublicIP, isDisabled bool) {
 	publicIPKind.write(t, publicIP, &next)
 }
 
-// removePort deletes a port. Its public IP stays allocated, and its block goes to a port that has none.
-func (t *transaction) removePort(port *Port) {
-	portKind.write(t, port, nil)
-	if id := port.Outside.OneToOne.AllocationID; id != 0 {
-		publicIP := publicIPKind.findInNetwork(t.networksByID[port.NetworkID], id)
+// detachFromDeletedTarget keeps the address allocated. It ignores a zero public.
+func (t *transaction) detachFromDeletedTarget(networkID uint64, public flowtable.PublicAddress) {
+	if public.AllocationID != 0 {
+		publicIP := publicIPKind.findInNetwork(t.networksByID[networkID], public.AllocationID)
 		next := *publicIP
 		next.Version, next.Attachment = t.version, record.Attachment{}
 		publicIPKind.write(t, publicIP, &next)
 	}
-	t.assignFreeBlocks(port.NetworkID)
 }
 
 // countAttachmentCost bounds the ports that gain or lose a block. The first shared address of a network also indexes its ports.
@@ -342,6 +363,8 @@ func formatPublicIPRecord(names nameResolver, publicIP *PublicIP) apitypes.Publi
 		result.Target = &apitypes.PublicIPTarget{Network: names.getNetworkName(publicIP.NetworkID)}
 	case publicIP.PortID != 0:
 		result.Target = &apitypes.PublicIPTarget{Port: names.getPortName(publicIP.NetworkID, publicIP.PortID)}
+	case publicIP.VirtualIPID != 0:
+		result.Target = &apitypes.PublicIPTarget{VirtualIP: names.getVirtualIPName(publicIP.NetworkID, publicIP.VirtualIPID)}
 	}
 	return result
 }

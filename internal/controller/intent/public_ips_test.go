@@ -61,7 +61,7 @@ func TestPoolErrorsNameTheirCause(t *testing.T) {
 		`type: address_pool_create, name: other, cidr: 203.0.0.0/16`:        `overlaps 203.0.113.0/30 of address pool "public"`,
 		`type: address_pool_create, name: other, cidr: 192.0.2.0/24`:        `contains the tunnel address 192.0.2.1:6081 of host "h1"`,
 		`type: host_create, name: h5, tunnel_address: 203.0.113.1`:          `is in address pool "public"`,
-		`type: public_ip_attach, tenant: acme, name: b, target: {port: p1}`: `port "p1" already has public IP "a"`,
+		`type: public_ip_attach, tenant: acme, name: b, target: {port: p1}`: `target.port "p1" already has public IP "a"`,
 		`type: address_pool_delete, name: public`:                           `still has 4 allocated and 0 quarantined`,
 		`type: network_delete, tenant: acme, name: db`:                      `still has 1 public_ips`,
 		formatPublicIPCreation("globex", "a", "pool: public"):               `address pool "public" is exhausted`,
@@ -106,6 +106,29 @@ func TestMappingFollowsItsPort(t *testing.T) {
 	}
 	require.Nil(t, f.readPublicIP("acme", "www").Target)
 	require.Equal(t, []uint64{gatewayID}, slices.Collect(f.SpanHosts(flowtable.GatewayListID)))
+}
+
+func TestMappingFollowsTheCandidatesOfAVirtualIP(t *testing.T) {
+	f := newPublicFixture(t)
+	const putVirtualIP = `type: virtual_ip_put, tenant: acme, virtual_ip: {name: v, network: web, ports: [%s]}`
+	f.commit(`type: port_create, tenant: acme, port: {name: p2, network: web, host: h2}`, fmt.Sprintf(putVirtualIP, "p1"))
+	address := f.createPublicIP("acme", "www", "target: {virtual_ip: v}").Address
+	for _, step := range []struct {
+		operation string
+		expected  []uint64
+	}{
+		{fmt.Sprintf(putVirtualIP, "p1, p2"), []uint64{1, 2}},
+		{`type: port_move, tenant: acme, name: p2, host: h3`, []uint64{1, 3}},
+		{`type: port_delete, tenant: acme, name: p1`, []uint64{3}},
+		{`type: virtual_ip_delete, tenant: acme, name: v`, nil},
+	} {
+		version := f.commit(step.operation).Version
+		f.State = reloadState(t, f.State)
+		require.Equal(t, step.expected, f.listMappedHosts(address, 0), step.operation)
+		require.Equal(t, append(step.expected, gatewayID), slices.Collect(f.SpanHosts(flowtable.GatewayListID)), step.operation)
+		require.Contains(t, listHostIDs(f.readRequirements(version)), uint64(gatewayID), step.operation)
+	}
+	require.Nil(t, f.readPublicIP("acme", "www").Target)
 }
 
 func TestChangesAwaitOnlyTheHostsThatTheyConcern(t *testing.T) {

@@ -59,7 +59,7 @@ func init() {
 			role: apitypes.RoleTenant, required: fieldTenant | fieldVirtualIP,
 		},
 		apitypes.OperationVirtualIPDelete: {
-			level: Level4, effect: effectRevoke, execute: virtualIPKind.deleteTarget, estimateCost: countOwnItems,
+			level: Level4, effect: effectRevoke, execute: (*transaction).deleteVirtualIP, estimateCost: countOwnItems,
 			role: apitypes.RoleTenant, required: resourceFields,
 		},
 	})
@@ -95,7 +95,7 @@ func (t *transaction) putVirtualIP(operation *apitypes.Operation) *Error {
 	next := &record.VirtualIP{Version: t.version, NetworkID: network.ID, Name: input.Name}
 	if previous == nil {
 		next.ID = t.allocateID()
-	} else if next.ID, next.Address = previous.ID, previous.Address; previous.NetworkID != network.ID {
+	} else if next.ID, next.Address, next.Public = previous.ID, previous.Address, previous.Public; previous.NetworkID != network.ID {
 		return t.newNetworkChangeError("virtual_ip", input.Name, previous.NetworkID)
 	}
 	if next.PortIDs, err = t.resolveCandidates(network, input.Ports); err != nil {
@@ -104,8 +104,42 @@ func (t *transaction) putVirtualIP(operation *apitypes.Operation) *Error {
 	if err := t.assignVirtualAddress(network, next, input.IP); err != nil {
 		return err
 	}
-	virtualIPKind.write(t, previous, next)
+	t.writeVirtualIP(previous, next)
 	return nil
+}
+
+// deleteVirtualIP detaches its public IP.
+func (t *transaction) deleteVirtualIP(operation *apitypes.Operation) *Error {
+	virtualIP, err := virtualIPKind.resolveTarget(t, operation)
+	if err == nil {
+		t.writeVirtualIP(virtualIP, nil)
+		t.detachFromDeletedTarget(virtualIP.NetworkID, virtualIP.Public)
+	}
+	return err
+}
+
+// writeVirtualIP also lists the public address in the records of the candidates, whose writes then reach the gateways.
+func (t *transaction) writeVirtualIP(previous, next *record.VirtualIP) {
+	virtualIPKind.write(t, previous, next)
+	t.editCandidates(previous, func(addresses []netip.Addr) []netip.Addr {
+		return slices.DeleteFunc(addresses, func(address netip.Addr) bool { return address == previous.Public.Address })
+	})
+	t.editCandidates(next, func(addresses []netip.Addr) []netip.Addr { return append(addresses, next.Public.Address) })
+}
+
+// editCandidates passes a copy of each Port.VirtualPublicAddresses to edit. It ignores a virtual IP that is nil or has no public address.
+func (t *transaction) editCandidates(virtualIP *record.VirtualIP, edit func([]netip.Addr) []netip.Addr) {
+	if virtualIP == nil || virtualIP.Public.AllocationID == 0 {
+		return
+	}
+	t.markMappingChanged(virtualIP.Public.Address, 0)
+	for _, portID := range virtualIP.PortIDs {
+		if port := t.FindPort(virtualIP.NetworkID, portID); port != nil {
+			next := *port
+			next.VirtualPublicAddresses = edit(slices.Clone(port.VirtualPublicAddresses))
+			portKind.write(t, port, &next)
+		}
+	}
 }
 
 func (t *transaction) newNetworkChangeError(kindName, name string, networkID uint64) *Error {

@@ -40,7 +40,7 @@ func (g *Generator) generateOperation() apitypes.Operation {
 	a, b := tenant+"/"+network, g.chooseName("tenant", 3)+"/"+g.chooseName("network", 2)
 	groups := []string{g.chooseName("group", 3)}
 	pool, publicIP := g.chooseName("pool", 2), g.chooseName("public-ip", 3)
-	targets := []apitypes.PublicIPTarget{{Port: port}, {Network: network}}
+	targets := []apitypes.PublicIPTarget{{Port: port}, {Network: network}, {VirtualIP: rule}}
 	candidates := []struct {
 		weight int
 		apitypes.Operation

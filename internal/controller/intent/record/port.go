@@ -32,6 +32,8 @@ type Port struct {
 
 	// Outside has at most one of its fields, and none below feature level 4.
 	Outside flowtable.OutsideAccess
+	// VirtualPublicAddresses holds those of the virtual IPs that have the port as a candidate.
+	VirtualPublicAddresses []netip.Addr
 }
 
 // listEarlierHostIDs returns EarlierHostIDs without its zeros.
@@ -96,7 +98,7 @@ func (p *Port) GetTableSize() int {
 		return 0
 	}
 	size := PortEntrySize + AddressSize*len(p.Addresses)
-	if p.NeedsGateways() {
+	if p.Outside != (flowtable.OutsideAccess{}) {
 		size += OutsideAccessSize
 	}
 	for _, group := range p.Groups {
@@ -130,6 +132,7 @@ func decodePort(m *storedpb.Port) *Port {
 		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId,
 		HostID: m.HostId, MigrationHostID: m.MigrationHostId, PreviousHostID: m.PreviousHostId, MoveCount: m.MoveCount,
 		Addresses: collection.MapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled, Outside: decodeOutsideAccess(m),
+		VirtualPublicAddresses: collection.MapSlice(m.VirtualPublicAddresses, decodeAddress),
 		Limits: apitypes.PortLimits{
 			BitsPerSecond: m.MaxBitsPerSecond, PacketsPerSecond: m.MaxPacketsPerSecond,
 			NewConnectionsPerSecond: m.MaxNewConnectionsPerSecond, ConcurrentConnections: m.MaxConcurrentConnections,

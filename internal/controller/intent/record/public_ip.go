@@ -3,6 +3,7 @@ package record
 import (
 	"net/netip"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -35,7 +36,7 @@ type PublicIP struct {
 }
 
 // An Attachment is the target of a PublicIP. It is zero for none, and has only NetworkID for shared NAT.
-type Attachment struct{ NetworkID, PortID uint64 }
+type Attachment struct{ NetworkID, PortID, VirtualIPID uint64 }
 
 // IsShared reports whether the target is a whole network.
 func (a Attachment) IsShared() bool {
@@ -52,13 +53,13 @@ var PublicIPCodec = newCodec(
 	func(p *PublicIP, _ *MessageBuffers) *storedpb.PublicIp {
 		return &storedpb.PublicIp{
 			Id: p.ID, Version: p.Version, Name: p.Name, TenantId: p.TenantID, PoolId: p.PoolID, Address: p.Address.AsSlice(),
-			NetworkId: p.NetworkID, PortId: p.PortID, IsDisabled: p.IsDisabled,
+			NetworkId: p.NetworkID, PortId: p.PortID, VirtualIpId: p.VirtualIPID, IsDisabled: p.IsDisabled,
 		}
 	},
 	func(m *storedpb.PublicIp) *PublicIP {
 		return &PublicIP{
 			ID: m.Id, Version: m.Version, Name: m.Name, TenantID: m.TenantId, PoolID: m.PoolId, Address: decodeAddress(m.Address),
-			Attachment: Attachment{NetworkID: m.NetworkId, PortID: m.PortId}, IsDisabled: m.IsDisabled,
+			Attachment: Attachment{NetworkID: m.NetworkId, PortID: m.PortId, VirtualIPID: m.VirtualIpId}, IsDisabled: m.IsDisabled,
 		}
 	})
 
@@ -95,11 +96,14 @@ func (p *Port) GetPublicAddress() flowtable.PublicAddress {
 }
 
 // NeedsGateways reports whether the hosts of the port exchange packets with the gateways. It is false for nil.
-func (p *Port) NeedsGateways() bool { return p != nil && p.GetPublicAddress().AllocationID != 0 }
+func (p *Port) NeedsGateways() bool {
+	return p != nil && (p.GetPublicAddress().AllocationID != 0 || len(p.VirtualPublicAddresses) > 0)
+}
 
 func encodeOutsideAccess(p *Port, m *storedpb.Port) {
 	public := p.GetPublicAddress()
 	m.AllocationId, m.PublicAddress, m.FirstSharedPort = public.AllocationID, public.Address.AsSlice(), uint32(p.Outside.Shared.FirstPort)
+	m.VirtualPublicAddresses = collection.MapSlice(p.VirtualPublicAddresses, netip.Addr.AsSlice)
 }
 
 func decodeOutsideAccess(m *storedpb.Port) flowtable.OutsideAccess {

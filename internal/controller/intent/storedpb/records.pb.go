@@ -694,9 +694,10 @@ type Port struct {
 	AllocationId               uint64                 `protobuf:"varint,18,opt,name=allocation_id,json=allocationId,proto3" json:"allocation_id,omitempty"`
 	PublicAddress              []byte                 `protobuf:"bytes,19,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	// 0 under one-to-one NAT.
-	FirstSharedPort uint32 `protobuf:"varint,20,opt,name=first_shared_port,json=firstSharedPort,proto3" json:"first_shared_port,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	FirstSharedPort        uint32   `protobuf:"varint,20,opt,name=first_shared_port,json=firstSharedPort,proto3" json:"first_shared_port,omitempty"`
+	VirtualPublicAddresses [][]byte `protobuf:"bytes,21,rep,name=virtual_public_addresses,json=virtualPublicAddresses,proto3" json:"virtual_public_addresses,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
@@ -867,6 +868,13 @@ func (x *Port) GetFirstSharedPort() uint32 {
 		return x.FirstSharedPort
 	}
 	return 0
+}
+
+func (x *Port) GetVirtualPublicAddresses() [][]byte {
+	if x != nil {
+		return x.VirtualPublicAddresses
+	}
+	return nil
 }
 
 type Rule struct {
@@ -1059,6 +1067,8 @@ type VirtualIp struct {
 	NetworkId     uint64                 `protobuf:"varint,4,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	Address       []byte                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	PortIds       []uint64               `protobuf:"varint,6,rep,packed,name=port_ids,json=portIds,proto3" json:"port_ids,omitempty"`
+	AllocationId  uint64                 `protobuf:"varint,7,opt,name=allocation_id,json=allocationId,proto3" json:"allocation_id,omitempty"`
+	PublicAddress []byte                 `protobuf:"bytes,8,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1141,20 @@ func (x *VirtualIp) GetAddress() []byte {
 func (x *VirtualIp) GetPortIds() []uint64 {
 	if x != nil {
 		return x.PortIds
+	}
+	return nil
+}
+
+func (x *VirtualIp) GetAllocationId() uint64 {
+	if x != nil {
+		return x.AllocationId
+	}
+	return 0
+}
+
+func (x *VirtualIp) GetPublicAddress() []byte {
+	if x != nil {
+		return x.PublicAddress
 	}
 	return nil
 }
@@ -1499,6 +1523,7 @@ type PublicIp struct {
 	NetworkId     uint64                 `protobuf:"varint,7,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	PortId        uint64                 `protobuf:"varint,8,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
 	IsDisabled    bool                   `protobuf:"varint,9,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	VirtualIpId   uint64                 `protobuf:"varint,10,opt,name=virtual_ip_id,json=virtualIpId,proto3" json:"virtual_ip_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1594,6 +1619,13 @@ func (x *PublicIp) GetIsDisabled() bool {
 		return x.IsDisabled
 	}
 	return false
+}
+
+func (x *PublicIp) GetVirtualIpId() uint64 {
+	if x != nil {
+		return x.VirtualIpId
+	}
+	return 0
 }
 
 type ReleasedAddress struct {
@@ -1900,7 +1932,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x05cidrs\x18\x05 \x03(\v2\x15.fabric.stored.PrefixR\x05cidrs\x12\x10\n" +
 	"\x03mtu\x18\x06 \x01(\rR\x03mtu\x12\x1f\n" +
 	"\vdns_servers\x18\a \x03(\fR\n" +
-	"dnsServers\"\xdd\x05\n" +
+	"dnsServers\"\x97\x06\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1924,7 +1956,8 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"move_count\x18\x11 \x01(\x04R\tmoveCount\x12#\n" +
 	"\rallocation_id\x18\x12 \x01(\x04R\fallocationId\x12%\n" +
 	"\x0epublic_address\x18\x13 \x01(\fR\rpublicAddress\x12*\n" +
-	"\x11first_shared_port\x18\x14 \x01(\rR\x0ffirstSharedPort\"\xde\x04\n" +
+	"\x11first_shared_port\x18\x14 \x01(\rR\x0ffirstSharedPort\x128\n" +
+	"\x18virtual_public_addresses\x18\x15 \x03(\fR\x16virtualPublicAddresses\"\xde\x04\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1948,7 +1981,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\rmoved_version\x18\x0f \x01(\x04R\fmovedVersion\x122\n" +
 	"\tpeer_cidr\x18\x10 \x01(\v2\x15.fabric.stored.PrefixR\bpeerCidr\x12\x1b\n" +
 	"\ticmp_type\x18\x11 \x01(\rR\bicmpType\x12\x1b\n" +
-	"\ticmp_code\x18\x12 \x01(\rR\bicmpCode\"\x9d\x01\n" +
+	"\ticmp_code\x18\x12 \x01(\rR\bicmpCode\"\xe9\x01\n" +
 	"\tVirtualIp\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1956,7 +1989,9 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
 	"network_id\x18\x04 \x01(\x04R\tnetworkId\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\fR\aaddress\x12\x19\n" +
-	"\bport_ids\x18\x06 \x03(\x04R\aportIds\"\xda\x01\n" +
+	"\bport_ids\x18\x06 \x03(\x04R\aportIds\x12#\n" +
+	"\rallocation_id\x18\a \x01(\x04R\fallocationId\x12%\n" +
+	"\x0epublic_address\x18\b \x01(\fR\rpublicAddress\"\xda\x01\n" +
 	"\x05Route\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1989,7 +2024,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12)\n" +
-	"\x04cidr\x18\x04 \x01(\v2\x15.fabric.stored.PrefixR\x04cidr\"\xf1\x01\n" +
+	"\x04cidr\x18\x04 \x01(\v2\x15.fabric.stored.PrefixR\x04cidr\"\x95\x02\n" +
 	"\bPublicIp\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -2001,7 +2036,9 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"network_id\x18\a \x01(\x04R\tnetworkId\x12\x17\n" +
 	"\aport_id\x18\b \x01(\x04R\x06portId\x12\x1f\n" +
 	"\vis_disabled\x18\t \x01(\bR\n" +
-	"isDisabled\"\x7f\n" +
+	"isDisabled\x12\"\n" +
+	"\rvirtual_ip_id\x18\n" +
+	" \x01(\x04R\vvirtualIpId\"\x7f\n" +
 	"\x0fReleasedAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +

@@ -749,6 +749,17 @@ func (m *Port) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VirtualPublicAddresses) > 0 {
+		for iNdEx := len(m.VirtualPublicAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.VirtualPublicAddresses[iNdEx])
+			copy(dAtA[i:], m.VirtualPublicAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VirtualPublicAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if m.FirstSharedPort != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSharedPort))
 		i--
@@ -1085,6 +1096,18 @@ func (m *VirtualIp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PublicAddress) > 0 {
+		i -= len(m.PublicAddress)
+		copy(dAtA[i:], m.PublicAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PublicAddress)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.AllocationId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AllocationId))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.PortIds) > 0 {
 		var pksize2 int
@@ -1465,6 +1488,11 @@ func (m *PublicIp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VirtualIpId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VirtualIpId))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IsDisabled {
 		i--
@@ -2100,6 +2128,12 @@ func (m *Port) SizeVT() (n int) {
 	if m.FirstSharedPort != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstSharedPort))
 	}
+	if len(m.VirtualPublicAddresses) > 0 {
+		for _, b := range m.VirtualPublicAddresses {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2203,6 +2237,13 @@ func (m *VirtualIp) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AllocationId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AllocationId))
+	}
+	l = len(m.PublicAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2371,6 +2412,9 @@ func (m *PublicIp) SizeVT() (n int) {
 	}
 	if m.IsDisabled {
 		n += 2
+	}
+	if m.VirtualIpId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VirtualIpId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4858,6 +4902,38 @@ func (m *Port) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VirtualPublicAddresses", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VirtualPublicAddresses = append(m.VirtualPublicAddresses, make([]byte, postIndex-iNdEx))
+			copy(m.VirtualPublicAddresses[len(m.VirtualPublicAddresses)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5593,6 +5669,59 @@ func (m *VirtualIp) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PortIds", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllocationId", wireType)
+			}
+			m.AllocationId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AllocationId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublicAddress", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PublicAddress = append(m.PublicAddress[:0], dAtA[iNdEx:postIndex]...)
+			if m.PublicAddress == nil {
+				m.PublicAddress = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6698,6 +6827,25 @@ func (m *PublicIp) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDisabled = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VirtualIpId", wireType)
+			}
+			m.VirtualIpId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VirtualIpId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -147,7 +147,7 @@ func (t *tracedFlow) attachSource(state *intent.State, compiled *compiler.Compil
 	if !t.flow.SourceIP.IsValid() {
 		t.flow.SourceIP = port.Addresses[0]
 	}
-	t.hostID, t.version, t.outside = port.HostID, state.Version(), readOutsidePath(state, port)
+	t.hostID, t.version, t.outside = port.HostID, state.Version(), readOutsidePath(state, port, t.flow.SourceIP)
 	t.segments = []*flowtable.EntrySet{compiled.GetSegment(port.NetworkID)}
 	for peerID := range state.PeerIDs(port.NetworkID) {
 		for _, cidr := range state.GetNetworkByID(peerID).CIDRs {

@@ -28,11 +28,18 @@ type outsidePath struct {
 	isSenderFenced bool
 }
 
-func readOutsidePath(state *intent.State, port *intent.Port) outsidePath {
+// readOutsidePath selects a virtual IP of port if address is its private or its public one.
+func readOutsidePath(state *intent.State, port *intent.Port, address netip.Addr) outsidePath {
 	path := outsidePath{
 		portID: port.ID, networkCIDR: state.GetNetworkByID(port.NetworkID).CIDRs[0], block: port.Outside.Shared, lacksBlock: state.LacksBlock(port),
 	}
 	path.block.PublicAddress = port.GetPublicAddress()
+	for _, public := range port.VirtualPublicAddresses {
+		allocation, _ := state.FindAllocation(public)
+		if virtualIP := state.FindVirtualIP(port.NetworkID, allocation.VirtualIPID); address == public || address == virtualIP.Address {
+			path.block = flowtable.PortBlock{PublicAddress: virtualIP.Public}
+		}
+	}
 	if allocation, exists := state.FindAllocation(path.block.Address); exists {
 		path.gateways = slices.DeleteFunc(slices.Collect(state.Gateways), func(host *intent.Host) bool { return host.Fenced })
 		path.isDisabled = allocation.IsDisabled
@@ -84,7 +91,7 @@ func (c *Client) traceInbound(ctx context.Context, actor intent.Actor, tenant st
 	var segments []*flowtable.EntrySet
 	c.replica.ReadSegments(func(state *intent.State, compiled *compiler.Compiler) {
 		if port, err = state.ResolvePort(actor, tenant, request.Port); err == nil {
-			path, trace.Desired.Version = readOutsidePath(state, port), state.Version()
+			path, trace.Desired.Version = readOutsidePath(state, port, flow.DestinationIP), state.Version()
 			segments = []*flowtable.EntrySet{compiled.GetSegment(port.NetworkID), compiled.GetSegment(flowtable.GatewayListID)}
 		}
 	})
