@@ -245,7 +245,7 @@ func TestForkCopiesEveryIndexOfItsTenant(t *testing.T) {
 
 // A fork has the zero value in any other field of a State, and a transaction that read one would have another result there.
 func TestTransactionsOfForksCanReadNoNewField(t *testing.T) {
-	require.Equal(t, 32, reflect.TypeFor[State]().NumField(),
+	require.Equal(t, 33, reflect.TypeFor[State]().NumField(),
 		"put an index that a tenant's transaction reads into catalog.go; otherwise update this count")
 }
 

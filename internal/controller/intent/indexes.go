@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/packed"
@@ -20,7 +21,8 @@ type portSet = btree.Map[uint64, uint64]
 
 type hostIndex struct {
 	*Host
-	ports portSet // Includes the ports that are migrating to the host.
+	ports          portSet // Includes the ports that are migrating to the host.
+	tableSizeBound tableSizeBound
 }
 
 type tenantIndex struct {
@@ -112,6 +114,7 @@ func (s *State) replaceNetwork(previous, next *Network) {
 		network := s.networksByID[next.ID] // Set by restoreNetworkIndexes.
 		if network == nil {
 			network = new(networkIndex)
+			s.tableGrowth += record.NetworkEntrySize
 		}
 		network.Network, network.tenant = next, s.tenantsByID[next.TenantID]
 		s.networksByID[next.ID] = network
@@ -300,6 +303,7 @@ func (n *networkIndex) indexPeering(peering, value *Peering) {
 func (s *State) indexPeer(network, peer *networkIndex, increment int32) {
 	if increment > 0 {
 		network.peers.Set(peer.getBaseAddress(), peer.ID)
+		s.tableGrowth += 2 * record.PeerEntrySize // A fork may lack the other side.
 	} else {
 		network.peers.Delete(peer.getBaseAddress())
 	}

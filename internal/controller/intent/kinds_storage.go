@@ -67,7 +67,9 @@ func (k *recordKind[R]) replaceInTenant(s *State, previous, next *R, encoded []b
 		} else {
 			k.getTenantTable(tenant).Set(after.name, next, encoded)
 		}
-		if k.getTableSize != nil {
+		if k.getTableSize != nil && previousNetwork == nextNetwork {
+			s.addTableSize(tenant, nextNetwork, k.measureEntry(next)-k.measureEntry(previous))
+		} else if k.getTableSize != nil {
 			s.addTableSize(tenant, previousNetwork, -k.measureEntry(previous))
 			s.addTableSize(tenant, nextNetwork, k.measureEntry(next))
 		}

@@ -157,6 +157,7 @@ func (t *transaction) moveToState(s *State) {
 	}
 	t.indexForeignSides(tenantID, -1)
 	s.setTenantIndex(next)
+	s.tableGrowth += fork.tableGrowth
 	s.addCounts(fork, +1)
 	s.addCounts(fork.fork.outside, -1)
 	for network := range collection.IterateValues(&previous.networks) {

@@ -77,6 +77,7 @@ func (t *transaction) updateSpans() {
 
 func (t *transaction) recordSpanChange(change span.Change) {
 	if len(change.JoinedHostIDs)+len(change.LeftHostIDs) > 0 {
+		t.addToTableSizeBounds(change.NetworkID, change.JoinedHostIDs)
 		networkChange := t.getNetworkChange(change.NetworkID)
 		networkChange.JoinedHostIDs, networkChange.LeftHostIDs = change.JoinedHostIDs, change.LeftHostIDs
 	}

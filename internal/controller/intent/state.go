@@ -81,6 +81,7 @@ type State struct {
 	tokensByHash      map[string]*Token
 	public            publicIndexes
 	tableSize         int // Of all records.
+	tableGrowth       int // The sum of all increases of segments, also of those that were rolled back. It differs between replicas.
 	recordCounts      recordCounts
 	messageBuffers    *record.MessageBuffers
 	recordBuffer      []byte

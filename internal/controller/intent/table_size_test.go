@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client/apitypes"
+	"norvale.example/fabric/internal/controller/intent/intenttest"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -57,8 +58,38 @@ func TestFullHostRefusesOnlyNewBindings(t *testing.T) {
 	f.createTenantActor("acme").commit(formatAllowRule("a", "web"), `type: port_regroup, tenant: acme, name: p1, groups: [app, sql]`)
 	require.Contains(t, f.expectRejection(CodeStateConflict, formatPortCreation("name: p2, host: h1")).Message, `table of host "h1"`)
 	f.expectRejection(CodeStateConflict, `type: migration_begin, tenant: acme, name: p1, host: h2`)
-	f.commit(`type: port_move, tenant: acme, name: p1, host: h3`)
+	prepared := f.prepareCommand(formatPortCreation("name: p2, host: h1"))
+	_, err := f.Apply(prepared)
+	requireCode(t, CodeStateConflict, err)
+	prepared = f.prepareCommand(`type: port_move, tenant: acme, name: p1, host: h3`)
+	require.NotNil(t, prepared.preparation, "all tables together exceed the limit of one")
+	require.False(t, f.IsPreparationOutdated(prepared))
+	_, err = f.Apply(prepared)
+	require.NoError(t, err)
 	f.commit(formatPortCreation("name: p2, host: h1"), `type: peering_delete, tenant: globex, a: globex/large, b: initech/large`)
+}
+
+func TestCachedBoundsCoverTheTablesOfHosts(t *testing.T) {
+	checkedCount := 0
+	for seed := range uint64(10) {
+		generator, state := intenttest.NewGenerator(seed), NewState()
+		for step := range 1000 {
+			command := generateCommand(generator)
+			if fork := state.ForkForTransaction(command); fork != nil && step%2 == 0 {
+				fork.Prepare(command)
+			}
+			_, _ = state.Apply(command)
+			for _, host := range state.hostsByID {
+				size := state.getHostTableSize(host)
+				if host.tableSizeBound.isSet && size > 0 {
+					require.False(t, state.isCachedBoundWithin(host, size-1), "%+v", command.Operations)
+					checkedCount++
+				}
+				host.tableSizeBound = tableSizeBound{true, size - state.tableGrowth}
+			}
+		}
+	}
+	require.Greater(t, checkedCount, 1000)
 }
 
 func TestTableSizesBoundTheLargestEntries(t *testing.T) {

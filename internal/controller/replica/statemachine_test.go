@@ -13,6 +13,7 @@ import (
 	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/historystore"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/controller/replica/agreement"
@@ -34,7 +35,7 @@ func newOfflineStateMachine(b *testing.B) stateMachine {
 	r.compiler, r.tracker, r.machines = compiler.New(r.state), enforcement.NewTracker(nil, nil), newMachineMonitor(r)
 	r.reconciler = reconciler.New(reconciler.Config{Source: offlineSource{}, Tracker: r.tracker, TLS: new(tls.Config)})
 	r.agreement, r.node = new(agreement.Monitor), new(consensus.Node)
-	r.publisher = publisher{r}
+	r.publisher, r.history = publisher{r}, historystore.New(historystore.Config{Directory: b.TempDir()})
 	return stateMachine{r}
 }
 
