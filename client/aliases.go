@@ -7,6 +7,7 @@ type (
 	Batch              = apitypes.Batch
 	BatchResult        = apitypes.BatchResult
 	BatchResults       = apitypes.BatchResults
+	BlockedTunnel      = apitypes.BlockedTunnel
 	Connection         = apitypes.Connection
 	DisconnectedPort   = apitypes.DisconnectedPort
 	Enforcement        = apitypes.Enforcement

@@ -127,6 +127,14 @@ groups:
         annotations:
           summary: Switch {{ $labels.instance }} cannot store its flow table.
 
+      - alert: FabricTunnelBlocked
+        expr: max(fabric_blocked_tunnels) > 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} tunnels between connected hosts carry no packets. Run fabricctl status."
+
       - alert: FabricAPIOverloaded
         # One scrape that finds the queue empty must not restart the interval.
         expr: fabric_api_queued_transactions > 0 or max_over_time(fabric_api_queued_transactions[20s]) > 0

@@ -24,6 +24,15 @@ type Status struct {
 
 	// HostsWithoutPrivilegedTunnelPort lists the hosts whose tunnel packets switches accept from any UDP port.
 	HostsWithoutPrivilegedTunnelPort []string `json:"hosts_without_privileged_tunnel_port,omitzero"`
+
+	BlockedTunnelCount int             `json:"blocked_tunnel_count,omitzero"`
+	BlockedTunnels     []BlockedTunnel `json:"blocked_tunnels,omitzero" doc:"The first 100, by host."`
+}
+
+// A BlockedTunnel is a pair of connected hosts. Host sends traffic to Peer, and gets no answer to its probes.
+type BlockedTunnel struct {
+	Host string `json:"host"`
+	Peer string `json:"peer"`
 }
 
 // A Replica is a member of the controller cluster. Each address is IP:port.

@@ -18,4 +18,6 @@ type HostStatus struct {
 	Detail              string  `json:"detail,omitzero" doc:"The error that the switch reported."`
 	Replica             string  `json:"replica,omitzero" doc:"The replica that serves the switch."`
 	SoftwareVersion     string  `json:"software_version,omitzero"`
+
+	UnreachablePeers []string `json:"unreachable_peers,omitzero" doc:"Up to 8 tunnel addresses that get traffic from the switch, and answer no probe."`
 }

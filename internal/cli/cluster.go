@@ -56,6 +56,12 @@ func printStatus(i *invocation, status client.Status) {
 		}
 		i.printLine("Tunnels:   %d hosts without a privileged source port: %s", len(hosts), names)
 	}
+	for _, tunnel := range status.BlockedTunnels[:min(len(status.BlockedTunnels), maxPrintedHostCount)] {
+		i.printLine("Blocked:   the tunnel from %s to %s: both are connected, and no probe is answered", tunnel.Host, tunnel.Peer)
+	}
+	if status.BlockedTunnelCount > maxPrintedHostCount {
+		i.printLine("Blocked:   %d more tunnels", status.BlockedTunnelCount-maxPrintedHostCount)
+	}
 	i.printLine("")
 	replicaTable.printRows(i, status.Replicas...)
 }

@@ -80,6 +80,8 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 		addGauge("gateways", "Gateways in the table in force.", float64(gatewayCount))
 		addGauge("failed_gateways", "Gateways that did not forward at this host's last check.", float64(failedCount))
 	}
+	addGauge("unreachable_peers", "Switches that get traffic from this one, and answer no probe.", float64(len(c.forwarder.datapath.ListUnreachablePeers())))
+	addGauge("owned_virtual_ips", "Virtual IPs whose owner is a port of this host.", float64(c.forwarder.datapath.CountOwnedVirtualIPs()))
 	if credentials, err := c.enrollment.getCredentials(); err == nil {
 		expiry := credentials.GetStoredCertificate().NotAfter
 		addGauge("certificate_expiry_timestamp_seconds", "When the host certificate expires.", float64(expiry.Unix()))

@@ -127,7 +127,7 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 	h.logStart(config)
 	agentConfig := h.buildAgentConfig(config)
 	agentConfig.Timer, agentConfig.Forwarder, agentConfig.HandleGrant = timer, packetForwarder, packetForwarder.datapath.HandleGrant
-	agentConfig.ConfirmGrantee = packetForwarder.datapath.ConfirmGrantee
+	agentConfig.ConfirmGrantee, agentConfig.Prober = packetForwarder.datapath.ConfirmGrantee, packetForwarder.datapath
 	if config.Datapath.EnableTAP { // Synthetic ports have no MTU.
 		agentConfig.GetTunnelMTU, agentConfig.HasTAPDevices = packetForwarder.datapath.GetGuestMTU, tap.HasDevices
 	}

@@ -10,6 +10,8 @@ import (
 	"norvale.example/fabric/internal/controller/intent"
 )
 
+const maxListedTunnelCount = 100
+
 const (
 	// statusTimeout lets the status route answer within a second although replicas are unreachable. A call to a
 	// responsive replica also gets the measured latency of its address.
@@ -56,6 +58,7 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 	hosts, err := s.Status.SummarizeHosts(r.Context())
 	calls.Wait()
 	status.PendingHostCount, status.HostsWithoutPrivilegedTunnelPort = hosts.PendingCount, hosts.WithoutPrivilegedTunnelPort
+	status.BlockedTunnelCount, status.BlockedTunnels = len(hosts.BlockedTunnels), hosts.BlockedTunnels[:min(len(hosts.BlockedTunnels), maxListedTunnelCount)]
 	for _, count := range hosts.ConnectedCounts {
 		status.ConnectedHostCount += count
 	}

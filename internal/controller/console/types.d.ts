@@ -3,6 +3,7 @@
 interface Identity { name: string; role: string; tenant?: string }
 
 interface ClusterStatus {
+  blocked_tunnel_count?: number; blocked_tunnels?: { host: string; peer: string }[];
   replica: string; quorum: boolean; leader: string; version: number; replicas: ReplicaStatus[];
   host_count: number; connected_host_count: number; pending_host_count: number;
   tenant_count: number; network_count: number; port_count: number; rule_count: number; restore_held?: boolean;

@@ -805,9 +805,11 @@ type Stream struct {
 	// That of the switch's machine.
 	TunnelAddress string `protobuf:"bytes,12,opt,name=tunnel_address,json=tunnelAddress,proto3" json:"tunnel_address,omitempty"`
 	// Its replica has just started, and has not compared installation_id with the unclosed streams that the others know.
-	IsUnverified  bool `protobuf:"varint,13,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnverified bool `protobuf:"varint,13,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	// As in the switch's last PeerReport.
+	UnreachableAddresses []string `protobuf:"bytes,14,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -931,6 +933,13 @@ func (x *Stream) GetIsUnverified() bool {
 	return false
 }
 
+func (x *Stream) GetUnreachableAddresses() []string {
+	if x != nil {
+		return x.UnreachableAddresses
+	}
+	return nil
+}
+
 var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescriptor
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
@@ -994,7 +1003,7 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\x0fstream_capacity\x18\x04 \x01(\rR\x0estreamCapacity\"L\n" +
 	"\x05Floor\x12)\n" +
 	"\x10membership_index\x18\x01 \x01(\x04R\x0fmembershipIndex\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xfd\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb2\x04\n" +
 	"\x06Stream\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.fabric.enforcement.StreamStateR\x05state\x12\x16\n" +
@@ -1011,7 +1020,8 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	" \x01(\bR\bisClosed\x12#\n" +
 	"\rhello_version\x18\v \x01(\x04R\fhelloVersion\x12%\n" +
 	"\x0etunnel_address\x18\f \x01(\tR\rtunnelAddress\x12#\n" +
-	"\ris_unverified\x18\r \x01(\bR\fisUnverified*p\n" +
+	"\ris_unverified\x18\r \x01(\bR\fisUnverified\x123\n" +
+	"\x15unreachable_addresses\x18\x0e \x03(\tR\x14unreachableAddresses*p\n" +
 	"\vStreamState\x12\x10\n" +
 	"\fDISCONNECTED\x10\x00\x12\x10\n" +
 	"\fUNRESPONSIVE\x10\x01\x12\f\n" +

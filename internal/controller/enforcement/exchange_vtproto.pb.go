@@ -682,6 +682,15 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnreachableAddresses) > 0 {
+		for iNdEx := len(m.UnreachableAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnreachableAddresses[iNdEx])
+			copy(dAtA[i:], m.UnreachableAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachableAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x72
+		}
+	}
 	if m.IsUnverified {
 		i--
 		if m.IsUnverified {
@@ -1062,6 +1071,12 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.IsUnverified {
 		n += 2
+	}
+	if len(m.UnreachableAddresses) > 0 {
+		for _, s := range m.UnreachableAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2956,6 +2971,38 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnverified = bool(v != 0)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreachableAddresses = append(m.UnreachableAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -124,6 +124,7 @@ func (d *shard) recordAcknowledgment(s *session, acknowledgment *protocol.Acknow
 			d.reconciler.config.Tracker.RecordAcknowledgment(s.host.ID, s.acknowledgedVersion)
 		}
 	}
+	d.recordPeerReport(s, acknowledgment.PeerReport)
 	if !s.isSynchronized || s.tunnelMTU != acknowledgment.TunnelMtu {
 		d.changedSwitches[s] = struct{}{}
 	}

@@ -79,6 +79,7 @@ type session struct {
 	isAwaitingAcknowledgment bool
 	stallReportTime          time.Time // When a standby was last told that its host's stream is stalled.
 	tunnelMTU                uint32
+	unreachableAddresses     []string        // Immutable.
 	hello                    *protocol.Hello // Retained only for a forgotten machine.
 }
 

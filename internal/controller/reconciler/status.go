@@ -2,9 +2,12 @@ package reconciler
 
 import (
 	"errors"
+	"net/netip"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 // rejectionLifetime is how long a host counts as rejected after its last attempt. A running switch dials every second.
@@ -40,8 +43,25 @@ func (d *shard) reportStatus(s *session, status streamStatus) {
 		HostId: s.host.ID, State: s.state, DiskState: s.diskState, Detail: s.detail, IsClosed: s.isClosed,
 		FeatureLevel: s.featureLevel, SoftwareVersion: s.softwareVersion, ProcessId: s.processID,
 		InstallationId: s.installationID, ContactVersion: s.contactVersion, HelloVersion: s.helloVersion,
-		TunnelAddress: s.tunnelAddress.String(), IsUnverified: s.isUnverified,
+		TunnelAddress: s.tunnelAddress.String(), IsUnverified: s.isUnverified, UnreachableAddresses: s.unreachableAddresses,
 	})
+}
+
+// recordPeerReport ignores nil.
+func (d *shard) recordPeerReport(s *session, report *protocol.PeerReport) {
+	if report == nil {
+		return
+	}
+	var addresses []string
+	for _, text := range report.UnreachableAddresses[:min(len(report.UnreachableAddresses), protocol.MaxReportedPeerCount)] {
+		if address, err := netip.ParseAddrPort(text); err == nil && address.Addr().Is4() {
+			addresses = append(addresses, address.String())
+		}
+	}
+	if !slices.Equal(addresses, s.unreachableAddresses) {
+		s.unreachableAddresses = addresses
+		d.reportStatus(s, s.streamStatus)
+	}
 }
 
 // reportProgress shows a session as connected while its delta or probe makes progress. A switch that has rejected its

@@ -113,6 +113,8 @@ type Config struct {
 	HasTAPDevices func() bool
 	// GetTunnelMTU, if set, returns the largest guest MTU, which each acknowledgment reports.
 	GetTunnelMTU func() int
+	// Prober is optional.
+	Prober protocol.Prober
 	// HandleGrant receives the answers to RequestGrant.
 	HandleGrant func(portID uint64, grant pki.Grant)
 	// ConfirmGrantee receives the answers to CheckGrantee.
@@ -153,8 +155,11 @@ type Agent struct {
 	isRebuilt bool
 	// writeDuration is that of the latest write of a delta that was not a liveness probe.
 	writeDuration time.Duration
-	storeErr      error
-	replicas      replicaSet
+	// peerReportTime is when the unreachable peers were last listed. hasReportedPeers is set if there were any.
+	peerReportTime   time.Time
+	hasReportedPeers bool
+	storeErr         error
+	replicas         replicaSet
 	// refusalTime is when a replica last refused a Hello. helloRenewal, if set, is then repeated in each Hello.
 	refusalTime  time.Time
 	helloRenewal *renewal

@@ -16,6 +16,7 @@ func (a *Agent) applyDelta(assembler *deltaAssembler, message *protocol.Delta, e
 	if a.config.GetTunnelMTU != nil {
 		acknowledgment.TunnelMtu = uint32(a.config.GetTunnelMTU())
 	}
+	acknowledgment.PeerReport = a.buildPeerReport()
 	delta := message.ToTableDelta()
 	table, wholeDelta, err := assembler.finish(a.state.Table, delta)
 	if err != nil {
@@ -49,6 +50,26 @@ func (a *Agent) applyDelta(assembler *deltaAssembler, message *protocol.Delta, e
 		a.publishTable(event)
 	}
 	return acknowledgment
+}
+
+// peerReportInterval bounds what the failure of many hosts costs the replicas.
+const peerReportInterval = 2 * time.Second
+
+// buildPeerReport returns nil unless a report is due. One with peers is repeated, because a new stream starts without any.
+func (a *Agent) buildPeerReport() *protocol.PeerReport {
+	if a.config.Prober == nil || time.Since(a.peerReportTime) < peerReportInterval {
+		return nil
+	}
+	peers := a.config.Prober.ListUnreachablePeers()
+	if a.peerReportTime = time.Now(); len(peers) == 0 && !a.hasReportedPeers {
+		return nil
+	}
+	report := new(protocol.PeerReport)
+	for _, peer := range peers[:min(len(peers), protocol.MaxReportedPeerCount)] {
+		report.UnreachableAddresses = append(report.UnreachableAddresses, peer.String())
+	}
+	a.hasReportedPeers = len(peers) > 0
+	return report
 }
 
 func (a *Agent) persistState(delta *flowtable.Delta) {

@@ -21,7 +21,7 @@ func (a *Agent) answerDiagnosticRequest(table *flowtable.Table, commitProof []by
 		response.CommitProof = commitProof
 		response.HasTapDevices = table.Version() == 0 && a.config.HasTAPDevices != nil && a.config.HasTAPDevices()
 	case protocol.DiagnosticKind_DIAGNOSTIC_KIND_TRACE:
-		return protocol.AnswerTraceRequest(table, request)
+		return protocol.AnswerTraceRequest(table, request, a.config.Prober)
 	case protocol.DiagnosticKind_DIAGNOSTIC_KIND_CONNECTIONS:
 		response.Body, err = json.Marshal(a.config.Forwarder.ListConnections())
 	case protocol.DiagnosticKind_DIAGNOSTIC_KIND_COUNTERS:

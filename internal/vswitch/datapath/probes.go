@@ -1,8 +1,10 @@
 package datapath
 
 import (
+	"context"
 	"net/netip"
 	"slices"
+	"time"
 
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
@@ -52,4 +54,20 @@ func (t *geneveTunnel) probeSender(source netio.Address, tunnel packet.TunnelHea
 	if index >= 0 {
 		t.worker.datapath.underlay.ProbePeer(netio.NewAddress(sender.Bindings[index].TunnelAddress))
 	}
+}
+
+// maxCheckTime ends a check that no timer ends, as after Close.
+const maxCheckTime = 3 * time.Second
+
+// IsReachable implements protocol.Prober.
+func (d *Datapath) IsReachable(tunnelAddress netip.AddrPort) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), maxCheckTime)
+	defer cancel()
+	isReachable, err := d.underlay.Monitor.CheckPeer(ctx, netio.NewAddress(tunnelAddress))
+	return isReachable || err != nil
+}
+
+// ListUnreachablePeers implements protocol.Prober.
+func (d *Datapath) ListUnreachablePeers() []netip.AddrPort {
+	return d.underlay.Monitor.ListUnreachablePeers()
 }

@@ -48,9 +48,14 @@ func (d *Datapath) createOwnershipTracker() error {
 	return nil
 }
 
-// FindOwner is ownership.Reader.GetOwner for a diagnosis.
-func (d *Datapath) FindOwner(table *flowtable.Table, virtualIPID uint64) (portID uint64, isResolved bool) {
-	return d.ownership.NewReader().GetOwner(table, virtualIPID, netip.Addr{})
+// FindOwner implements protocol.Prober.
+func (d *Datapath) FindOwner(table *flowtable.Table, virtualIPID uint64) (portID uint64) {
+	owners := d.ownership.NewReader()
+	for start := time.Now(); ; time.Sleep(minWakeInterval) {
+		if portID, isResolved := owners.GetOwner(table, virtualIPID, netip.Addr{}); isResolved || time.Since(start) > maxHoldTime {
+			return portID
+		}
+	}
 }
 
 // CountOwnedVirtualIPs returns the number of virtual IPs whose owner is a local port.

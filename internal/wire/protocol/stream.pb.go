@@ -1214,8 +1214,10 @@ type Acknowledgment struct {
 	TunnelMtu uint32 `protobuf:"varint,4,opt,name=tunnel_mtu,json=tunnelMtu,proto3" json:"tunnel_mtu,omitempty"`
 	// The duration of the switch's latest write to its table store.
 	WriteMilliseconds uint32 `protobuf:"varint,5,opt,name=write_milliseconds,json=writeMilliseconds,proto3" json:"write_milliseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, it replaces the earlier report of this stream.
+	PeerReport    *PeerReport `protobuf:"bytes,6,opt,name=peer_report,json=peerReport,proto3" json:"peer_report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Acknowledgment) Reset() {
@@ -1283,6 +1285,59 @@ func (x *Acknowledgment) GetWriteMilliseconds() uint32 {
 	return 0
 }
 
+func (x *Acknowledgment) GetPeerReport() *PeerReport {
+	if x != nil {
+		return x.PeerReport
+	}
+	return nil
+}
+
+// PeerReport names the tunnel addresses that get traffic from a switch, and answer none of its probes.
+type PeerReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most MaxReportedPeerCount, each as IP:port.
+	UnreachableAddresses []string `protobuf:"bytes,1,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *PeerReport) Reset() {
+	*x = PeerReport{}
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerReport) ProtoMessage() {}
+
+func (x *PeerReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerReport.ProtoReflect.Descriptor instead.
+func (*PeerReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PeerReport) GetUnreachableAddresses() []string {
+	if x != nil {
+		return x.UnreachableAddresses
+	}
+	return nil
+}
+
 // PendingWrite is repeated while a Delta waits for a slow write to the table store.
 type PendingWrite struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -1293,7 +1348,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1360,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1373,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PendingWrite) GetElapsedMilliseconds() uint32 {
@@ -1342,7 +1397,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1409,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1422,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaList) GetAddresses() []string {
@@ -1401,7 +1456,7 @@ type Disconnect struct {
 
 func (x *Disconnect) Reset() {
 	*x = Disconnect{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1468,7 @@ func (x *Disconnect) String() string {
 func (*Disconnect) ProtoMessage() {}
 
 func (x *Disconnect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1481,7 @@ func (x *Disconnect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disconnect.ProtoReflect.Descriptor instead.
 func (*Disconnect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Disconnect) GetReason() string {
@@ -1452,7 +1507,7 @@ type DiagnosticRequest struct {
 
 func (x *DiagnosticRequest) Reset() {
 	*x = DiagnosticRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1519,7 @@ func (x *DiagnosticRequest) String() string {
 func (*DiagnosticRequest) ProtoMessage() {}
 
 func (x *DiagnosticRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1532,7 @@ func (x *DiagnosticRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticRequest.ProtoReflect.Descriptor instead.
 func (*DiagnosticRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DiagnosticRequest) GetId() uint64 {
@@ -1536,7 +1591,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1603,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1616,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Flow) GetSourcePortId() uint64 {
@@ -1650,13 +1705,17 @@ type Decision struct {
 	DestinationPortId uint64     `protobuf:"varint,2,opt,name=destination_port_id,json=destinationPortId,proto3" json:"destination_port_id,omitempty"`
 	Egress            *RuleMatch `protobuf:"bytes,3,opt,name=egress,proto3" json:"egress,omitempty"`
 	Ingress           *RuleMatch `protobuf:"bytes,4,opt,name=ingress,proto3" json:"ingress,omitempty"`
+	// Set if a route takes or drops the packet, also without a path.
+	RouteName string `protobuf:"bytes,5,opt,name=route_name,json=routeName,proto3" json:"route_name,omitempty"`
+	// Set if the switch would tunnel the packet to a host that answers no probe.
+	IsPeerUnreachable bool `protobuf:"varint,6,opt,name=is_peer_unreachable,json=isPeerUnreachable,proto3" json:"is_peer_unreachable,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1727,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1740,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Decision) GetDropReason() string {
@@ -1712,6 +1771,20 @@ func (x *Decision) GetIngress() *RuleMatch {
 	return nil
 }
 
+func (x *Decision) GetRouteName() string {
+	if x != nil {
+		return x.RouteName
+	}
+	return ""
+}
+
+func (x *Decision) GetIsPeerUnreachable() bool {
+	if x != nil {
+		return x.IsPeerUnreachable
+	}
+	return false
+}
+
 type RuleMatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NetworkId uint64                 `protobuf:"varint,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
@@ -1725,7 +1798,7 @@ type RuleMatch struct {
 
 func (x *RuleMatch) Reset() {
 	*x = RuleMatch{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[20]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1810,7 @@ func (x *RuleMatch) String() string {
 func (*RuleMatch) ProtoMessage() {}
 
 func (x *RuleMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[20]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1823,7 @@ func (x *RuleMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleMatch.ProtoReflect.Descriptor instead.
 func (*RuleMatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RuleMatch) GetNetworkId() uint64 {
@@ -1807,7 +1880,7 @@ type DiagnosticResponse struct {
 
 func (x *DiagnosticResponse) Reset() {
 	*x = DiagnosticResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[21]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1892,7 @@ func (x *DiagnosticResponse) String() string {
 func (*DiagnosticResponse) ProtoMessage() {}
 
 func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[21]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1905,7 @@ func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosticResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DiagnosticResponse) GetId() uint64 {
@@ -1915,7 +1988,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[22]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2000,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[22]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2013,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CertificateRequest) GetSigningRequestPem() []byte {
@@ -1960,7 +2033,7 @@ type CertificateResponse struct {
 
 func (x *CertificateResponse) Reset() {
 	*x = CertificateResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2045,7 @@ func (x *CertificateResponse) String() string {
 func (*CertificateResponse) ProtoMessage() {}
 
 func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2058,7 @@ func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateResponse.ProtoReflect.Descriptor instead.
 func (*CertificateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CertificateResponse) GetCertificatePem() []byte {
@@ -2013,7 +2086,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[24]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2098,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[24]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2111,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GrantRequest) GetNetworkId() uint64 {
@@ -2067,7 +2140,7 @@ type GranteeCheck struct {
 
 func (x *GranteeCheck) Reset() {
 	*x = GranteeCheck{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[25]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2152,7 @@ func (x *GranteeCheck) String() string {
 func (*GranteeCheck) ProtoMessage() {}
 
 func (x *GranteeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[25]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2165,7 @@ func (x *GranteeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GranteeCheck.ProtoReflect.Descriptor instead.
 func (*GranteeCheck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GranteeCheck) GetPortId() uint64 {
@@ -2120,7 +2193,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[26]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2205,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[26]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2218,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GrantResponse) GetPortId() uint64 {
@@ -2274,7 +2347,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\aupdates\x18\x05 \x01(\fR\aupdates\x12!\n" +
 	"\fcommit_proof\x18\x06 \x01(\fR\vcommitProof\x12\x1f\n" +
 	"\vuses_grants\x18\a \x01(\bR\n" +
-	"usesGrants\"\xb7\x01\n" +
+	"usesGrants\"\xf5\x01\n" +
 	"\x0eAcknowledgment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vstore_error\x18\x02 \x01(\tR\n" +
@@ -2282,7 +2355,12 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\trejection\x18\x03 \x01(\tR\trejection\x12\x1d\n" +
 	"\n" +
 	"tunnel_mtu\x18\x04 \x01(\rR\ttunnelMtu\x12-\n" +
-	"\x12write_milliseconds\x18\x05 \x01(\rR\x11writeMilliseconds\"A\n" +
+	"\x12write_milliseconds\x18\x05 \x01(\rR\x11writeMilliseconds\x12<\n" +
+	"\vpeer_report\x18\x06 \x01(\v2\x1b.fabric.protocol.PeerReportR\n" +
+	"peerReport\"A\n" +
+	"\n" +
+	"PeerReport\x123\n" +
+	"\x15unreachable_addresses\x18\x01 \x03(\tR\x14unreachableAddresses\"A\n" +
 	"\fPendingWrite\x121\n" +
 	"\x14elapsed_milliseconds\x18\x01 \x01(\rR\x13elapsedMilliseconds\"\x98\x01\n" +
 	"\vReplicaList\x12\x1c\n" +
@@ -2314,13 +2392,16 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	" \x01(\rH\x00R\bicmpType\x88\x01\x01\x12\x1b\n" +
 	"\ticmp_code\x18\v \x01(\rR\bicmpCodeB\f\n" +
 	"\n" +
-	"_icmp_type\"\xc5\x01\n" +
+	"_icmp_type\"\x94\x02\n" +
 	"\bDecision\x12\x1f\n" +
 	"\vdrop_reason\x18\x01 \x01(\tR\n" +
 	"dropReason\x12.\n" +
 	"\x13destination_port_id\x18\x02 \x01(\x04R\x11destinationPortId\x122\n" +
 	"\x06egress\x18\x03 \x01(\v2\x1a.fabric.protocol.RuleMatchR\x06egress\x124\n" +
-	"\aingress\x18\x04 \x01(\v2\x1a.fabric.protocol.RuleMatchR\aingress\"r\n" +
+	"\aingress\x18\x04 \x01(\v2\x1a.fabric.protocol.RuleMatchR\aingress\x12\x1d\n" +
+	"\n" +
+	"route_name\x18\x05 \x01(\tR\trouteName\x12.\n" +
+	"\x13is_peer_unreachable\x18\x06 \x01(\bR\x11isPeerUnreachable\"r\n" +
 	"\tRuleMatch\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\x04R\tnetworkId\x12\x16\n" +
@@ -2376,7 +2457,7 @@ func file_internal_wire_protocol_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_protocol_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_wire_protocol_stream_proto_goTypes = []any{
 	(DiagnosticKind)(0),         // 0: fabric.protocol.DiagnosticKind
 	(*SwitchMessage)(nil),       // 1: fabric.protocol.SwitchMessage
@@ -2393,56 +2474,58 @@ var file_internal_wire_protocol_stream_proto_goTypes = []any{
 	(*EntryHashes)(nil),         // 12: fabric.protocol.EntryHashes
 	(*Delta)(nil),               // 13: fabric.protocol.Delta
 	(*Acknowledgment)(nil),      // 14: fabric.protocol.Acknowledgment
-	(*PendingWrite)(nil),        // 15: fabric.protocol.PendingWrite
-	(*ReplicaList)(nil),         // 16: fabric.protocol.ReplicaList
-	(*Disconnect)(nil),          // 17: fabric.protocol.Disconnect
-	(*DiagnosticRequest)(nil),   // 18: fabric.protocol.DiagnosticRequest
-	(*Flow)(nil),                // 19: fabric.protocol.Flow
-	(*Decision)(nil),            // 20: fabric.protocol.Decision
-	(*RuleMatch)(nil),           // 21: fabric.protocol.RuleMatch
-	(*DiagnosticResponse)(nil),  // 22: fabric.protocol.DiagnosticResponse
-	(*CertificateRequest)(nil),  // 23: fabric.protocol.CertificateRequest
-	(*CertificateResponse)(nil), // 24: fabric.protocol.CertificateResponse
-	(*GrantRequest)(nil),        // 25: fabric.protocol.GrantRequest
-	(*GranteeCheck)(nil),        // 26: fabric.protocol.GranteeCheck
-	(*GrantResponse)(nil),       // 27: fabric.protocol.GrantResponse
+	(*PeerReport)(nil),          // 15: fabric.protocol.PeerReport
+	(*PendingWrite)(nil),        // 16: fabric.protocol.PendingWrite
+	(*ReplicaList)(nil),         // 17: fabric.protocol.ReplicaList
+	(*Disconnect)(nil),          // 18: fabric.protocol.Disconnect
+	(*DiagnosticRequest)(nil),   // 19: fabric.protocol.DiagnosticRequest
+	(*Flow)(nil),                // 20: fabric.protocol.Flow
+	(*Decision)(nil),            // 21: fabric.protocol.Decision
+	(*RuleMatch)(nil),           // 22: fabric.protocol.RuleMatch
+	(*DiagnosticResponse)(nil),  // 23: fabric.protocol.DiagnosticResponse
+	(*CertificateRequest)(nil),  // 24: fabric.protocol.CertificateRequest
+	(*CertificateResponse)(nil), // 25: fabric.protocol.CertificateResponse
+	(*GrantRequest)(nil),        // 26: fabric.protocol.GrantRequest
+	(*GranteeCheck)(nil),        // 27: fabric.protocol.GranteeCheck
+	(*GrantResponse)(nil),       // 28: fabric.protocol.GrantResponse
 }
 var file_internal_wire_protocol_stream_proto_depIdxs = []int32{
 	7,  // 0: fabric.protocol.SwitchMessage.hello:type_name -> fabric.protocol.Hello
 	12, // 1: fabric.protocol.SwitchMessage.entry_hashes:type_name -> fabric.protocol.EntryHashes
 	14, // 2: fabric.protocol.SwitchMessage.acknowledgment:type_name -> fabric.protocol.Acknowledgment
-	22, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
-	23, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
-	15, // 5: fabric.protocol.SwitchMessage.pending_write:type_name -> fabric.protocol.PendingWrite
+	23, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
+	24, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
+	16, // 5: fabric.protocol.SwitchMessage.pending_write:type_name -> fabric.protocol.PendingWrite
 	3,  // 6: fabric.protocol.SwitchMessage.standby:type_name -> fabric.protocol.Standby
-	25, // 7: fabric.protocol.SwitchMessage.grant_request:type_name -> fabric.protocol.GrantRequest
-	26, // 8: fabric.protocol.SwitchMessage.grantee_check:type_name -> fabric.protocol.GranteeCheck
+	26, // 7: fabric.protocol.SwitchMessage.grant_request:type_name -> fabric.protocol.GrantRequest
+	27, // 8: fabric.protocol.SwitchMessage.grantee_check:type_name -> fabric.protocol.GranteeCheck
 	5,  // 9: fabric.protocol.SwitchMessage.admission_request:type_name -> fabric.protocol.AdmissionRequest
 	13, // 10: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
 	11, // 11: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
-	16, // 12: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
-	17, // 13: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
-	18, // 14: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
-	24, // 15: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
+	17, // 12: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
+	18, // 13: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
+	19, // 14: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
+	25, // 15: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
 	8,  // 16: fabric.protocol.ReplicaMessage.outdated:type_name -> fabric.protocol.Outdated
 	9,  // 17: fabric.protocol.ReplicaMessage.hold:type_name -> fabric.protocol.Hold
 	4,  // 18: fabric.protocol.ReplicaMessage.standby_status:type_name -> fabric.protocol.StandbyStatus
-	27, // 19: fabric.protocol.ReplicaMessage.grant_response:type_name -> fabric.protocol.GrantResponse
-	26, // 20: fabric.protocol.ReplicaMessage.grantee_confirmation:type_name -> fabric.protocol.GranteeCheck
+	28, // 19: fabric.protocol.ReplicaMessage.grant_response:type_name -> fabric.protocol.GrantResponse
+	27, // 20: fabric.protocol.ReplicaMessage.grantee_confirmation:type_name -> fabric.protocol.GranteeCheck
 	10, // 21: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
-	23, // 22: fabric.protocol.Hello.certificate_request:type_name -> fabric.protocol.CertificateRequest
-	0,  // 23: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
-	10, // 24: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
-	19, // 25: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
-	21, // 26: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
-	21, // 27: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
-	10, // 28: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
-	20, // 29: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	24, // 22: fabric.protocol.Hello.certificate_request:type_name -> fabric.protocol.CertificateRequest
+	15, // 23: fabric.protocol.Acknowledgment.peer_report:type_name -> fabric.protocol.PeerReport
+	0,  // 24: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
+	10, // 25: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
+	20, // 26: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
+	22, // 27: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
+	22, // 28: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
+	10, // 29: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
+	21, // 30: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_protocol_stream_proto_init() }
@@ -2450,14 +2533,14 @@ func file_internal_wire_protocol_stream_proto_init() {
 	if File_internal_wire_protocol_stream_proto != nil {
 		return
 	}
-	file_internal_wire_protocol_stream_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_wire_protocol_stream_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_protocol_stream_proto_rawDesc), len(file_internal_wire_protocol_stream_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

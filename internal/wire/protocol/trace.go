@@ -20,8 +20,19 @@ func NewTraceRequest(flow *flowtable.Flow) *DiagnosticRequest {
 	}}
 }
 
-// AnswerTraceRequest returns the verdict of table on the request's flow.
-func AnswerTraceRequest(table *flowtable.Table, request *DiagnosticRequest) *DiagnosticResponse {
+// MaxReportedPeerCount bounds a PeerReport.
+const MaxReportedPeerCount = 8
+
+// A Prober has what a switch knows beyond its table. FindOwner and IsReachable may take a second.
+type Prober interface {
+	// FindOwner returns the port that gets the packets of a virtual IP, or 0.
+	FindOwner(table *flowtable.Table, virtualIPID uint64) (portID uint64)
+	IsReachable(tunnelAddress netip.AddrPort) bool
+	ListUnreachablePeers() []netip.AddrPort
+}
+
+// AnswerTraceRequest returns the verdict of table on the request's flow. prober may be nil.
+func AnswerTraceRequest(table *flowtable.Table, request *DiagnosticRequest, prober Prober) *DiagnosticResponse {
 	fields := request.Flow
 	flow := flowtable.Flow{
 		SourcePortID: fields.GetSourcePortId(), DestinationPortID: fields.GetDestinationPortId(),
@@ -36,7 +47,15 @@ func AnswerTraceRequest(table *flowtable.Table, request *DiagnosticRequest) *Dia
 	flow.SourceIP, _ = netip.AddrFromSlice(fields.GetSourceIp())
 	flow.DestinationIP, _ = netip.AddrFromSlice(fields.GetDestinationIp())
 	decision := table.TraceFlow(&flow)
-	return &DiagnosticResponse{Id: request.Id, Version: table.Version(), Decision: NewDecision(&decision)}
+	if prober != nil && decision.NextHop == flowtable.NextHopVirtualIP {
+		flow.DestinationPortID = prober.FindOwner(table, decision.VirtualIPID)
+		decision = table.TraceFlow(&flow)
+	}
+	answer, host := NewDecision(&decision), decision.Destination.Bindings[0]
+	if prober != nil && decision.Drop == flowtable.DropNone && !flow.TunnelSource.IsValid() && host.TunnelAddress.IsValid() && host.HostID != table.HostID() {
+		answer.IsPeerUnreachable = !prober.IsReachable(host.TunnelAddress)
+	}
+	return &DiagnosticResponse{Id: request.Id, Version: table.Version(), Decision: answer}
 }
 
 // NewDecision converts a table's decision.
@@ -44,7 +63,7 @@ func NewDecision(decision *flowtable.Decision) *Decision {
 	if decision.IsGatewayPing {
 		return &Decision{DropReason: ReasonGateway}
 	}
-	converted := new(Decision)
+	converted := &Decision{RouteName: decision.RouteName}
 	if decision.Drop != flowtable.DropNone {
 		converted.DropReason = decision.Drop.String()
 	}

@@ -206,6 +206,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="FabricReplicasDiverged"}', value: 1}
           - {labels: '{alertname="FabricDigestMismatch"}', value: 1}
+  - name: a firewall drops the tunnel port for longer than a restart takes
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x30}
+      - {series: 'fabric_blocked_tunnels', values: 1x3 0x6 2x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="FabricTunnelBlocked"}', value: 1}
   - name: disks fail
     interval: 5s
     input_series:

@@ -30,6 +30,7 @@ export async function renderOverview() {
     ]),
     createSection("Enforcement latency", createLatencyChart(samples),
       createNote("From the commit on this replica until the last affected switch acknowledges it. One sample per second.")),
+    createTunnelSection(status),
     createElement("div", { class: "columns" }, createReplicaSection(status.replicas), createPendingSection(pendingChanges)),
   ];
 }
@@ -44,6 +45,14 @@ function createReplicaSection(replicas) {
     Switches: (replica) => formatNumber(replica.switch_count),
     Build: (replica) => replica.software_version ?? "",
   }), ...replicas.filter((replica) => replica.detail).map((replica) => createNote(`${replica.name}: ${replica.detail}`)));
+}
+
+/** @param {ClusterStatus} status */
+function createTunnelSection({ blocked_tunnels: tunnels = [], blocked_tunnel_count: count = 0 }) {
+  return count === 0 ? "" : createSection(`Blocked tunnels (${formatNumber(count)})`, createTable(tunnels, {
+    From: (tunnel) => createLink("hosts", tunnel.host),
+    To: (tunnel) => createLink("hosts", tunnel.peer),
+  }), createNote("Both hosts are connected, and no probe between them is answered. A firewall may drop the tunnel's UDP port."));
 }
 
 /** @param {PendingChangeList} changes */

@@ -14,6 +14,7 @@ var (
 	oldestPendingMetric     = prometheus.NewDesc("fabric_oldest_pending_seconds", "Age of the oldest version that is pending on some host.", nil, nil)
 	disconnectedHostsMetric = prometheus.NewDesc("fabric_disconnected_hosts_with_ports",
 		"Unfenced hosts that have ports and whose switch answers no replica.", nil, nil)
+	blockedTunnelsMetric       = prometheus.NewDesc("fabric_blocked_tunnels", "Pairs of connected hosts whose first gets no answer to its probes.", nil, nil)
 	longestDisconnectionMetric = prometheus.NewDesc("fabric_longest_host_disconnection_seconds",
 		"Longest time for which every scrape has had a quorum and counted the same host in fabric_disconnected_hosts_with_ports.", nil, nil)
 )
@@ -25,7 +26,9 @@ type hostCollector struct {
 }
 
 func (*hostCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{pendingHostsMetric, oldestPendingMetric, disconnectedHostsMetric, longestDisconnectionMetric} {
+	for _, description := range []*prometheus.Desc{
+		pendingHostsMetric, oldestPendingMetric, disconnectedHostsMetric, longestDisconnectionMetric, blockedTunnelsMetric,
+	} {
 		descriptions <- description
 	}
 }
@@ -40,6 +43,7 @@ func (c *hostCollector) Collect(metrics chan<- prometheus.Metric) {
 		summary.oldestPendingAge = 0
 	}
 	sendGauge(pendingHostsMetric, float64(summary.PendingCount))
+	sendGauge(blockedTunnelsMetric, float64(len(summary.BlockedTunnels)))
 	sendGauge(oldestPendingMetric, summary.oldestPendingAge.Seconds())
 	sendGauge(disconnectedHostsMetric, float64(len(summary.disconnectedIDs)))
 	if !node.GetStatus().HasQuorum { // An isolated replica does not know the other replicas' streams.

@@ -66,7 +66,7 @@ func (r *Reader) GetHostStatuses(ctx context.Context, hosts []client.Host) ([]cl
 		status := &statuses[index]
 		*status = client.HostStatus{
 			Host: host, Connected: stream.IsConnected(), AppliedVersion: versions.GetVersion(host.ID),
-			Detail: stream.GetDetail(), SoftwareVersion: stream.GetSoftwareVersion(),
+			Detail: stream.GetDetail(), SoftwareVersion: stream.GetSoftwareVersion(), UnreachablePeers: stream.GetUnreachableAddresses(),
 		}
 		if stream.IsConnected() {
 			status.Replica = cmp.Or(replicaName, r.replica.Transport().Name())
@@ -107,6 +107,7 @@ type HostSummary struct {
 	PendingCount    int
 	// WithoutPrivilegedTunnelPort has, in order, the names of the hosts whose tunnel packets other switches accept from any UDP source port.
 	WithoutPrivilegedTunnelPort []string
+	BlockedTunnels              []client.BlockedTunnel
 
 	oldestPendingAge time.Duration
 	disconnectedIDs  []uint64 // Of the unfenced hosts that have ports.
@@ -125,6 +126,7 @@ func (r *Reader) SummarizeHosts(ctx context.Context) (summary HostSummary, err e
 		summary.oldestPendingAge = max(summary.oldestPendingAge, time.Since(list.CommitTimes[fault]))
 	}
 	getStream := r.tracker.NewStreamLookup(len(hosts))
+	var tunnels tunnelCollector
 	for index, host := range hosts {
 		if oldest[index].Version != 0 {
 			summary.oldestPendingAge = max(summary.oldestPendingAge, time.Since(oldest[index].CommitTime))
@@ -134,6 +136,7 @@ func (r *Reader) SummarizeHosts(ctx context.Context) (summary HostSummary, err e
 		}
 		if stream, replicaName := getStream(host.ID); stream.IsConnected() {
 			summary.ConnectedCounts[cmp.Or(replicaName, r.replica.Transport().Name())]++
+			tunnels.addReports(host, stream)
 		} else if !host.Fenced {
 			summary.disconnectedIDs = append(summary.disconnectedIDs, host.ID)
 		}
@@ -141,6 +144,7 @@ func (r *Reader) SummarizeHosts(ctx context.Context) (summary HostSummary, err e
 			summary.WithoutPrivilegedTunnelPort = append(summary.WithoutPrivilegedTunnelPort, host.Name)
 		}
 	}
+	summary.BlockedTunnels = tunnels.listBlocked(hosts, getStream)
 	summary.disconnectedIDs = r.index.SelectSpanMembers(summary.disconnectedIDs)
 	return summary, nil
 }

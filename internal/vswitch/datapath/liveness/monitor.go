@@ -45,9 +45,10 @@ type Monitor struct {
 	mutex    sync.Mutex
 	isClosed bool
 	// peers has the peers with each IP address. Only switches without privileged source ports can share one.
-	peers     map[[4]byte][]*peer
-	peerCount int
-	gateways  []*peer
+	peers            map[[4]byte][]*peer
+	peerCount        int
+	gateways         []*peer
+	unreachablePeers []*peer
 	// gatewaySentAt is when traffic was last sent to any gateway.
 	gatewaySentAt time.Duration
 	watcher
@@ -137,18 +138,13 @@ func (m *Monitor) updateLiveGateways() {
 	}
 }
 
-// ListUnreachablePeers returns, in ascending order, the peers in use that failed their last unreachableCheckCount checks.
+// ListUnreachablePeers returns the peers in use that failed their last unreachableCheckCount checks, the latest first.
 func (m *Monitor) ListUnreachablePeers() (addresses []netip.AddrPort) {
 	m.mutex.Lock()
 	defer m.unlock()
-	for _, peers := range m.peers {
-		for _, p := range peers {
-			if p.failedCheckCount >= unreachableCheckCount {
-				addresses = append(addresses, p.getAddrPort())
-			}
-		}
+	for _, p := range slices.Backward(m.unreachablePeers) {
+		addresses = append(addresses, p.getAddrPort())
 	}
-	slices.SortFunc(addresses, netip.AddrPort.Compare)
 	return addresses
 }
 

@@ -78,6 +78,7 @@ func (m *Monitor) getPeer(address netio.Address) *peer {
 
 func (m *Monitor) removePeer(p *peer) {
 	p.timer.Stop()
+	m.clearFailures(p)
 	m.peerCount--
 	if m.peers[p.address.IP] = slices.DeleteFunc(m.peers[p.address.IP], func(other *peer) bool { return other == p }); len(m.peers[p.address.IP]) == 0 {
 		delete(m.peers, p.address.IP)
@@ -147,6 +148,10 @@ func (m *Monitor) handleTimer(p *peer) {
 	case !isInUse && !p.isGateway && now >= p.sentAt+idleTimeout:
 		m.removePeer(p)
 		return
+	case !isInUse && p.isGateway && now >= m.gatewaySentAt+idleTimeout:
+		m.clearFailures(p) // The result is outdated, and the next traffic starts a check.
+		p.sentAt = 0
+		m.updateLiveGateways()
 	case !isInUse || now < dueTime:
 	// Counting attempts instead of time keeps a pause of this process from failing a check.
 	case p.sentAttemptCount == attemptCount || p.sentAttemptCount > 0 && p.failedCheckCount >= unreachableCheckCount && len(p.waiters) == 0:
@@ -178,7 +183,8 @@ func (m *Monitor) recordAnswer(p *peer, status *packet.ProbeStatus) {
 		m.config.Logger.Info("a peer answers probes again", "peer", p.getAddrPort().String())
 	}
 	now := m.readClock()
-	p.heardAt, p.answeredAt, p.failedCheckCount = now, now, 0
+	p.heardAt, p.answeredAt = now, now
+	m.clearFailures(p)
 	p.isNotServing, p.minInterval = status == nil || !status.IsServingGateway, 0
 	if status == nil {
 		m.expireValues(p)
@@ -191,8 +197,16 @@ func (m *Monitor) recordAnswer(p *peer, status *packet.ProbeStatus) {
 	m.scheduleTimer(p)
 }
 
+func (m *Monitor) clearFailures(p *peer) {
+	if p.failedCheckCount >= unreachableCheckCount {
+		m.unreachablePeers = slices.DeleteFunc(m.unreachablePeers, func(other *peer) bool { return other == p })
+	}
+	p.failedCheckCount = 0
+}
+
 func (m *Monitor) recordFailure(p *peer) {
 	if p.failedCheckCount++; p.failedCheckCount == unreachableCheckCount {
+		m.unreachablePeers = append(m.unreachablePeers, p)
 		m.config.Logger.Warn("a peer answers no probe; its switch is down, or a firewall drops the UDP port of either tunnel address",
 			"peer", p.getAddrPort().String())
 	}

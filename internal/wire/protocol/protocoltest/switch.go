@@ -141,7 +141,7 @@ func (s *Switch) Receive() (*protocol.ReplicaMessage, error) {
 		response.HasTapDevices = s.HasTAPDevices
 		s.Send(&protocol.SwitchMessage{DiagnosticResponse: response})
 	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_TRACE:
-		s.Send(&protocol.SwitchMessage{DiagnosticResponse: protocol.AnswerTraceRequest(s.Table, request)})
+		s.Send(&protocol.SwitchMessage{DiagnosticResponse: protocol.AnswerTraceRequest(s.Table, request, nil)})
 	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS:
 		s.processResponseCount++
 		response := &protocol.DiagnosticResponse{Id: request.Id, ProcessId: s.ProcessID, SequenceNumber: s.processResponseCount}
