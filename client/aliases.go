@@ -84,6 +84,7 @@ const (
 	DirectoryProofHeader            = apitypes.DirectoryProofHeader
 	ExpectedMembershipVersionHeader = apitypes.ExpectedMembershipVersionHeader
 	ExpectedReplicaIDHeader         = apitypes.ExpectedReplicaIDHeader
+	QueryIDHeader                   = apitypes.QueryIDHeader
 	FingerprintHeader               = apitypes.FingerprintHeader
 	RoleHeader                      = apitypes.RoleHeader
 	RoleHeaderFollower              = apitypes.RoleHeaderFollower

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 
 	"norvale.example/fabric/client/internal/transport"
@@ -28,7 +29,9 @@ func (c *Client) GetHostCounters(ctx context.Context, host string) (HostCounters
 }
 
 func readFromSwitch[Response any](ctx context.Context, c *Client, host, subresource string) (Response, error) {
-	return transport.Call[Response](ctx, c.sender, transport.Request{Path: transport.BuildPath("hosts", host, subresource), AwaitsSwitch: true})
+	return transport.Call[Response](ctx, c.sender, transport.Request{
+		Path: transport.BuildPath("hosts", host, subresource), Header: http.Header{QueryIDHeader: {rand.Text()}}, AwaitsSwitch: true,
+	})
 }
 
 // Trace returns the verdict for a packet, by the desired state and by the tables on both switches.

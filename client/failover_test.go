@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -275,5 +276,25 @@ func TestShortWaitRetriesAfterASilentReplica(t *testing.T) {
 		}
 		require.NoError(t, waitForEnforcement(10*time.Second))
 		require.NoError(t, waitForEnforcement(3*time.Second))
+	})
+}
+
+func TestSwitchQueryOutlastsTheRetryTimeoutBehindAProxy(t *testing.T) {
+	runOnVirtualClock(t, func(t *testing.T) {
+		const proxyTimeout, uploadDuration = 2500 * time.Millisecond, time.Minute
+		var queryIDs sync.Map
+		c := newVirtualClient(t, 1, func(r *http.Request) *http.Response {
+			startTime, _ := queryIDs.LoadOrStore(r.Header.Get(QueryIDHeader), time.Now())
+			if time.Sleep(proxyTimeout); time.Since(startTime.(time.Time)) < uploadDuration {
+				return newResponse(http.StatusGatewayTimeout, "")
+			}
+			return newResponse(http.StatusOK, "{}")
+		})
+		for range 2 {
+			startTime := time.Now()
+			_, err := c.GetHostTable(t.Context(), "host-1")
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, time.Since(startTime), uploadDuration, "each call has an id of its own")
+		}
 	})
 }

@@ -2,9 +2,10 @@ package apitypes
 
 // Identity describes the token that sent a request.
 type Identity struct {
-	Name   string `json:"name"`
-	Role   string `json:"role"`
-	Tenant string `json:"tenant,omitzero"`
+	Name      string `json:"name"`
+	Role      string `json:"role"`
+	Tenant    string `json:"tenant,omitzero"`
+	ClusterID string `json:"cluster_id,omitzero" doc:"Identifies the cluster. A restore keeps it."`
 }
 
 // An EnrollmentRequest registers a host and asks for its certificate.

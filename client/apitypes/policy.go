@@ -2,12 +2,13 @@ package apitypes
 
 // A Policy is everything that a tenant owns, read at one version.
 type Policy struct {
-	Version  uint64    `json:"version"`
-	Tenant   Tenant    `json:"tenant"`
-	Networks []Network `json:"networks"`
-	Ports    []Port    `json:"ports"`
-	Rules    []Rule    `json:"rules"`
-	Peerings []Peering `json:"peerings"`
+	Version   uint64    `json:"version"`
+	ClusterID string    `json:"cluster_id,omitzero" doc:"As in GET /v1/identity."`
+	Tenant    Tenant    `json:"tenant"`
+	Networks  []Network `json:"networks"`
+	Ports     []Port    `json:"ports"`
+	Rules     []Rule    `json:"rules"`
+	Peerings  []Peering `json:"peerings"`
 
 	PublicIPs  []PublicIP  `json:"public_ips"`
 	VirtualIPs []VirtualIP `json:"virtual_ips"`

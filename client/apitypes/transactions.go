@@ -1,5 +1,8 @@
 package apitypes
 
+// QueryIDHeader has the same random value in all attempts of one query of a switch, so that a retry joins the upload in progress.
+const QueryIDHeader = "Fabric-Query-Id"
+
 // FingerprintHeader carries CommitOptions.Fingerprint.
 const FingerprintHeader = "Fabric-Fingerprint"
 

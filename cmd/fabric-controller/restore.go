@@ -16,8 +16,10 @@ func newRestoreCommand(directory *string) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	settings := addFirstReplicaFlags(command)
+	afterVersion := command.Flags().Uint64("after-version", 0,
+		"continue above this `version` of an earlier restore, which the backup does not know")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		restore, err := controller.Restore(command.Context(), *directory, *settings, arguments[0])
+		restore, err := controller.Restore(command.Context(), *directory, *settings, arguments[0], *afterVersion)
 		if err != nil {
 			return err
 		}

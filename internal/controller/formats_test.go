@@ -118,7 +118,7 @@ func TestBackupOfEachRelease(t *testing.T) {
 func checkReleasedBackup(t *testing.T, formatVersion int) {
 	directory := t.TempDir()
 	cluster := controllertest.StartFromDirectory(t, directory, fixtures.AdministratorToken, func(settings controller.Settings) {
-		_, err := controller.Restore(t.Context(), directory, settings, filepath.Join(fixtures.ExtractFiles(t, formatVersion), "backup"))
+		_, err := controller.Restore(t.Context(), directory, settings, filepath.Join(fixtures.ExtractFiles(t, formatVersion), "backup"), 0)
 		require.NoError(t, err)
 	})
 	assertResourcesMatchFixture(t, fixtures.FormatName(formatVersion), cluster.Client)

@@ -18,7 +18,12 @@ import (
 
 // Restore creates a new cluster of one replica in directory from the backup at path. It uses no
 // network. It adds an administrator token, because those in the backup may have been lost.
-func Restore(ctx context.Context, directory string, settings Settings, path string) (intent.Restore, error) {
+// The new versions exceed afterVersion, which is 0 or a version of another cluster that was restored from the same history.
+func Restore(ctx context.Context, directory string, settings Settings, path string, afterVersion uint64) (intent.Restore, error) {
+	const maxAfterVersion = 1 << 52 // It leaves the later versions exact as JSON numbers.
+	if afterVersion > maxAfterVersion {
+		return intent.Restore{}, fmt.Errorf("invalid --after-version %d: expected at most %d", afterVersion, uint64(maxAfterVersion))
+	}
 	archive, err := daemon.RunInterruptibly(ctx, func() (backup.Archive, error) { return backup.Read(path) })
 	if err != nil {
 		return intent.Restore{}, err
@@ -29,7 +34,7 @@ func Restore(ctx context.Context, directory string, settings Settings, path stri
 		return intent.Restore{}, fmt.Errorf("the clock reads %s, before the backup's creation at %s: correct the clock first",
 			now.Format(time.RFC3339), archive.CreatedAt.Format(time.RFC3339))
 	}
-	archive.State.AdvanceForRestoreAfter(now, now.Sub(archive.CreatedAt), archive.HighestEpoch)
+	archive.State.AdvanceForRestoreAfter(now, now.Sub(archive.CreatedAt), max(archive.HighestEpoch, afterVersion))
 	restore, _ := archive.State.GetLastRestore()
 	if archive.State.IsReplayOnly() {
 		if _, err := archive.State.Apply(new(intent.NewRaiseCommand(now))); err != nil {

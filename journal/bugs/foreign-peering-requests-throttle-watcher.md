@@ -2,8 +2,7 @@
 
 Another tenant's peering requests ended a tenant's watches and delayed its reads.
 
-- **Status:** partly fixed
-- **Remains:** With dozens of watches on one replica, thousands of received peering requests a second delay a tenant's watches, which must deliver each notice in order.
+- **Status:** fixed
 - **Found by:** an independent check of tenant isolation.
 - **Symptom:** A tenant that was no peer sent up to 10 transactions a second of 500 `peering_request` and `peering_delete` pairs. Of the target's 48 watches, 16 ended. Its list of one network took 2 s or got 429.
 - **Cause:** Each such operation adds a notice to the target's history, and each watch charges its tenant's read account for decoding and sending it.
@@ -12,10 +11,11 @@ Another tenant's peering requests ended a tenant's watches and delayed its reads
   to the throttle at a time, so other reads wait for only that one. In one run of the same load on a busy machine, no watch ended, and the list took 83 to 272 ms without a 429.
   The part of a step's cost that notices cause is charged to an account of its own. That account never makes the tenant flood or delays its other reads. While it is heavy it uses
   the lanes of flooding tenants, so the total share is unchanged.
+- **Second fix:** A tenant's tokens get 1,000 requests to other tenants, and then 5 a second, on each replica. That is 30 notices a second with three replicas, where it was 10,000. The limit ignores the target, so it discloses nothing. Hundreds of tenants together can still reach the former rate.
 - **Cost:** A throttled watch lags instead of ending. While it waits for admission, for up to 4 s, it does not end on a revocation or a loss of quorum; it sends no entry after the revocation.
-- **Test:** `TestThrottledWatchContinuesUntilRevocation`: the stream ended. `TestReadWaitsForOneStepOfItsAccountsWatches`: the read waited 998 ms of simulated time. `TestWatcherIsNotChargedForForeignPeeringRequests`: the tenant was charged. `TestNoticesArePacedWithoutMakingTheirTargetFlood` shows what remains.
+- **Test:** `TestPeeringRequestsToOtherTenantsAreLimitedWhateverTheirTarget` covers the second fix. `TestThrottledWatchContinuesUntilRevocation`: the stream ended. `TestReadWaitsForOneStepOfItsAccountsWatches`: the read waited 998 ms of simulated time. `TestWatcherIsNotChargedForForeignPeeringRequests`: the tenant was charged.
 
-## Why the rest has no fix
+## Why the watch itself has no fix
 
 A watch sends every entry in order, so W watches and N notices a second need W × N lines a second before the tenant's next entry. Beyond the
 replica's capacity, the watches must lag, omit notices, or slow the requester. An omission breaks the promise of a complete history. Slowing the

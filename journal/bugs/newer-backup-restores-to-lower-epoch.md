@@ -2,9 +2,7 @@
 
 In a cluster whose versions were ahead of the clock, restoring a newer backup after an older one gave a lower version.
 
-- **Status:** partly fixed
-- **Remains:** After a restore on a fast clock, restoring an older and then a newer backup can give a lower version; its first switch
-  then supersedes that cluster, and a `--stale` backup of it must be restored.
+- **Status:** fixed
 - **Found by:** an independent check of the consensus fixes.
 - **Symptom:** The first switch superseded the new cluster.
 - **Cause:** The version advanced by the backup's age, which is greater for the older backup.
@@ -14,9 +12,9 @@ In a cluster whose versions were ahead of the clock, restoring a newer backup af
   No answer is wrong and no switch changes, but every further restore was superseded too, until the clock had passed the higher version.
   The switch's witness is evidence that a replica keeps. So a backup now records the highest epoch that its replica has heard of, and a restore that would not
   exceed it starts 2^36 above it. Rejected by reasoning: a running cluster that jumped by itself could not tell this case from that of a former cluster, which must stop.
+- **Second fix:** `restore --after-version N` supplies the input that the proof below assumes away, like `etcdutl --bump-revision`. An operator who omits it is still superseded safely, and learns N from the error.
 - **Cost:** That restore assumes that the other cluster used fewer than 2^36 versions and ids, and adds 19 hours of lead. A `--stale` backup can lack the last change.
-- **Test:** `TestLaterRestoreOfANewerBackupGetsAHigherVersion`, which got the lower version without the fix. Its last
-  line shows what remains. `TestStaleBackupRestoresAboveTheEpochThatSupersededItsCluster` got a lower version without the recorded epoch.
+- **Test:** The last line of the first test covers the second fix. `TestLaterRestoreOfANewerBackupGetsAHigherVersion`, which got the lower version without the fix. `TestStaleBackupRestoresAboveTheEpochThatSupersededItsCluster` got a lower version without the recorded epoch.
 
 ## Proof that no rule orders all restores
 

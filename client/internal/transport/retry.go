@@ -51,7 +51,8 @@ func (c *Sender) Send(ctx context.Context, r Request, readBody func(io.Reader) e
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait() // No request outlives the call.
 	defer cancelAttempts(nil)
-	isOutcomeUnknown, hasRenewedKeySequence := false, false
+	const maxSwitchQueryDuration = 4 * time.Minute // A replica gives a table this long.
+	isOutcomeUnknown, hasRenewedKeySequence, callTime := false, false, time.Now()
 	for isRetried := true; isRetried; {
 		current, startTime := &attempt{Request: r, encodedBody: body, readBody: readBody, window: window}, time.Now()
 		// Several open attempts would share the bandwidth of a proxy that buffers their bodies.
@@ -78,6 +79,9 @@ func (c *Sender) Send(ctx context.Context, r Request, readBody func(io.Reader) e
 		}
 		// A stalled replica must not use up the whole timeout of a request that cannot be hedged.
 		schedule.ignoresDeadline = current.hasReplacement.Load() && IsReplicaFailure(err) && startTime.Before(schedule.deadline)
+		if r.Header.Get(apitypes.QueryIDHeader) != "" && apitypes.HasStatus(err, http.StatusGatewayTimeout) && time.Since(callTime) < maxSwitchQueryDuration {
+			schedule.ignoresDeadline = true // The replica continues the query.
+		}
 		if problem, isProblem := errors.AsType[*apitypes.Problem](err); isProblem && problem.KeySequence != 0 {
 			c.keySequence.Store(problem.KeySequence)
 			current.renewsKeySequence, hasRenewedKeySequence = !hasRenewedKeySequence, true

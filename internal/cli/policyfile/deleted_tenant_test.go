@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/testutil"
 )
 
 // An archivedController has only the deletion of each deleted tenant, like the history's archive. Version 6 is a peer's
@@ -49,9 +49,29 @@ func TestArchivedDeletionStillRefusesStaleExport(t *testing.T) {
 
 func TestExpiredDeletionStillRefusesStaleExport(t *testing.T) {
 	c, set := archivedController{newController(t)}, Set{} // Its history has no record of initech.
+	c.clusterID = "first"
 	c.requireApplied("tenant: initech", administrator)
 	require.NoError(t, set.AddFile("policy.yaml", strings.NewReader(c.exportYAML("initech"))))
 	require.NoError(t, c.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "initech"}))
 	plan, err := set.BuildPlan(t.Context(), c, administrator)
-	testutil.ExpectKnownBug(t, "old-export-recreates-deleted-tenant", err != nil || c.commit(plan.Operations...) != nil)
+	require.NoError(t, err)
+	require.ErrorContains(t, c.commit(plan.Operations...), "expected_version")
+}
+
+func TestExportCreatesItsTenantInAnotherClusterAndAfterARestore(t *testing.T) {
+	c, other, restored := newController(t), newController(t), newController(t)
+	c.clusterID, other.clusterID = "first", "second"
+	for _, cluster := range []*controller{c, other, restored} {
+		cluster.requireApplied("tenant: first", administrator)
+	}
+	other.requireApplied("tenant: second", administrator)
+	c.requireApplied("tenant: initech", administrator)
+	export := c.exportYAML("initech")
+	require.Contains(t, export, "origin: sha256-")
+	other.requireApplied(export, administrator)
+
+	c.state = restored.state
+	c.state.AdvanceForRestore(time.Now())
+	require.NoError(t, c.commit(client.Operation{Type: client.OperationRestoreRelease}))
+	c.requireApplied(export, administrator)
 }

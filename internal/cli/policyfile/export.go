@@ -2,6 +2,8 @@ package policyfile
 
 import (
 	"bufio"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"reflect"
@@ -18,6 +20,18 @@ type Header struct {
 	FormatVersion   int     `json:"format_version,omitzero"`
 	Tenant          string  `json:"tenant,omitzero"`
 	ExpectedVersion *uint64 `json:"expected_version,omitzero"`
+	// Origin is the result of hashOrigin for the exported tenant.
+	Origin string `json:"origin,omitzero"`
+}
+
+// hashOrigin returns a value that no longer matches once an export is renamed or applied to another cluster. It returns "" for a
+// cluster of release 0.3.0, which reports no id.
+func hashOrigin(clusterID, tenant string) string {
+	if clusterID == "" {
+		return ""
+	}
+	hash := sha256.Sum256([]byte(clusterID + "/" + tenant))
+	return "sha256-" + hex.EncodeToString(hash[:8])
 }
 
 // Export returns the document that describes current. Applying it changes nothing.
@@ -39,7 +53,7 @@ func Export(current client.Policy) Document {
 // convertPolicy returns the normalized resources of current, with their ids and versions.
 func convertPolicy(current client.Policy, names *NetworkNames) Document {
 	document := Document{
-		Header: Header{FormatVersion, names.tenant, &current.Tenant.Version},
+		Header: Header{FormatVersion, names.tenant, &current.Tenant.Version, hashOrigin(current.ClusterID, names.tenant)},
 		Rules:  make([]Rule, len(current.Rules)),
 		Peerings: slices.DeleteFunc(slices.Clone(current.Peerings), func(peering client.Peering) bool {
 			return isIncomingRequest(names.tenant, peering)

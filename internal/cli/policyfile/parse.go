@@ -51,7 +51,7 @@ func (s *Set) addDocument(document source) (err error) {
 		if policy.expectedVersion != nil && *policy.expectedVersion != *expected {
 			return document.newError("expected_version", "%d differs from %d in %s", *expected, *policy.expectedVersion, policy.source.file)
 		}
-		policy.expectedVersion, policy.source = expected, document
+		policy.expectedVersion, policy.source, policy.origin = expected, document, cmp.Or(fields.Origin, policy.origin)
 	}
 	for _, kind := range kinds {
 		if err := kind.decodeSection(policy, document); err != nil {

@@ -14,6 +14,8 @@ type Cluster interface {
 	GetPolicy(ctx context.Context, tenant string) (client.Policy, error)
 	GetNetwork(ctx context.Context, tenant, name string) (client.Network, error)
 	ListHistory(ctx context.Context, options client.HistoryOptions) ([]client.HistoryEntry, error)
+	GetIdentity(ctx context.Context) (client.Identity, error)
+	GetEnforcement(ctx context.Context, version uint64, options client.EnforcementOptions) (client.Enforcement, error)
 }
 
 // Options controls a Plan.
@@ -188,12 +190,15 @@ func (p *tenantPlanner) addTenantOperations() error {
 	return nil
 }
 
-// addTenantCreation keeps expectedVersion, which makes the creation fail, only if the history shows that the file
+// addTenantCreation keeps expectedVersion, which makes the creation fail, only if the origin or the history shows that the file
 // was exported from a tenant that has since been deleted. The version of another cluster or tenant protects nothing.
 func (p *tenantPlanner) addTenantCreation(expectedVersion *uint64) error {
 	creation := client.Operation{Type: client.OperationTenantCreate}
 	if expectedVersion != nil {
-		isDeleted, err := p.isExportedTenantDeleted(*expectedVersion)
+		isDeleted, err := p.isExportedFromHere(*expectedVersion)
+		if err == nil && !isDeleted {
+			isDeleted, err = p.isExportedTenantDeleted(*expectedVersion)
+		}
 		if err != nil {
 			return err
 		}
@@ -205,10 +210,33 @@ func (p *tenantPlanner) addTenantCreation(expectedVersion *uint64) error {
 	return nil
 }
 
+// isExportedFromHere reports whether a tenant of this name had version in this cluster. It does not hold for a version that a
+// restore has discarded, because the export is then the way to get the tenant back.
+func (p *tenantPlanner) isExportedFromHere(version uint64) (bool, error) {
+	if p.desired.origin == "" {
+		return false, nil
+	}
+	identity, err := p.cluster.GetIdentity(p.ctx)
+	if err != nil || p.desired.origin != hashOrigin(identity.ClusterID, p.desired.Tenant) {
+		return false, err
+	}
+	_, err = p.cluster.GetEnforcement(p.ctx, version, client.EnforcementOptions{})
+	if client.HasStatus(err, http.StatusGone) || client.HasStatus(err, http.StatusNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // isExportedTenantDeleted reports whether the absent tenant's name occurs in the history at or after version. The archive drops a
 // deleted tenant's records, so only a tenant whose records reach back to its creation is known not to have had that version.
 // No filter selects an archived deletion.
 func (p *tenantPlanner) isExportedTenantDeleted(version uint64) (isDeleted bool, _ error) {
+	if version > 1 { // The history can have millions of entries, and usually none has the name.
+		_, err := p.cluster.ListHistory(p.ctx, client.HistoryOptions{After: version - 1, Tenant: p.desired.Tenant, Limit: 1})
+		if client.HasStatus(err, http.StatusNotFound) {
+			return false, nil
+		}
+	}
 	for before := uint64(math.MaxInt64); version > 0 && (before > version || isDeleted); {
 		entries, err := p.cluster.ListHistory(p.ctx, client.HistoryOptions{Before: before})
 		if err != nil || len(entries) == 0 {

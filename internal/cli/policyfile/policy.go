@@ -20,6 +20,7 @@ const FormatVersion = 1
 type Policy struct {
 	Tenant          string
 	expectedVersion *uint64
+	origin          string // Of a document with expected_version.
 	source          source // The document with expected_version, or else the first document.
 	// sections holds a *section for each list that some document declares, even if the list is empty.
 	sections map[string]any

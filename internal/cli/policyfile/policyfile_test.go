@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -22,12 +23,13 @@ var samplePolicy string
 
 // A controller applies plans to a real state machine.
 type controller struct {
-	t     *testing.T
-	state *intent.State
+	clusterID string // Empty, as for release 0.3.0, unless a test sets it.
+	t         *testing.T
+	state     *intent.State
 }
 
 func newController(t *testing.T) *controller {
-	c := &controller{t, intent.NewState()}
+	c := &controller{t: t, state: intent.NewState()}
 	require.NoError(t, c.commit(
 		client.Operation{Type: client.OperationHostCreate, Name: "host-0000", TunnelAddress: "192.0.2.1"},
 		client.Operation{Type: client.OperationHostCreate, Name: "host-0001", TunnelAddress: "192.0.2.2"},
@@ -46,7 +48,21 @@ func (c *controller) commit(operations ...client.Operation) error {
 // readPolicy returns the zero value for a tenant that does not exist, which is the only possible error.
 func (c *controller) readPolicy(tenant string) (policy client.Policy) {
 	policy, _ = c.state.GetPolicy(intent.SystemActor, tenant)
+	if policy.Tenant.ID != 0 {
+		policy.ClusterID = c.clusterID
+	}
 	return policy
+}
+
+func (c *controller) GetIdentity(context.Context) (client.Identity, error) {
+	return client.Identity{ClusterID: c.clusterID}, nil
+}
+
+func (c *controller) GetEnforcement(_ context.Context, version uint64, _ client.EnforcementOptions) (client.Enforcement, error) {
+	if c.state.CheckVersionCommitted(version) != nil {
+		return client.Enforcement{}, &client.Problem{Status: http.StatusGone}
+	}
+	return client.Enforcement{}, nil
 }
 
 func (c *controller) GetPolicy(_ context.Context, tenant string) (client.Policy, error) {

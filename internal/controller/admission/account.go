@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A Class is a kind of work. A tenant has one account per class, so its reads never delay its changes.
-type Class int
+// A Class is a resource that has a fair queue. A tenant has one account per class, so its reads never delay its changes.
+type Class uint8
 
 const (
 	// ClassWrite is the work for which other tenants' changes wait: that of the applier and of shared switches.
@@ -20,115 +20,139 @@ const (
 
 func (c Class) String() string { return [classCount]string{"write", "read", "preparation"}[c] }
 
+// An Origin separates the accounts of one tenant, so that none can delay another.
+type Origin uint8
+
+const (
+	// OriginTenant is the work of the tenant's own tokens.
+	OriginTenant Origin = iota
+	// OriginAdministrator is the work of administrators on the tenant.
+	OriginAdministrator
+	// OriginReadOnly is the work of read-only tokens on the tenant.
+	OriginReadOnly
+	// OriginNotices is the work that other tenants' peering requests cause in the tenant's watches. It never makes the tenant flood.
+	OriginNotices
+	originCount
+)
+
+// IsOperator reports whether the work is that of an administrator or of a read-only token.
+func (o Origin) IsOperator() bool { return o == OriginAdministrator || o == OriginReadOnly }
+
 // An AccountKey identifies the account that pays for work.
 type AccountKey struct {
 	Tenant string
 	Class  Class
-	// IsTrusted selects the account of the operators' work on Tenant, so that the tenant's own requests cannot delay that work.
-	IsTrusted bool
-	// IsReadOnly selects the trusted account of read-only tokens, whose reads must not delay those of administrators.
-	IsReadOnly bool
-	// IsForNotices selects the account of the work that other tenants' peering requests cause in Tenant's watches. It never makes
-	// Tenant flood, and uses the queues of flooding accounts while it is heavy.
-	IsForNotices bool
+	Origin Origin
 }
 
 // Costs are counted work in units of nominal CPU time. Measured time would charge a tenant for a pause of the
 // garbage collector or of the machine.
 const (
-	// freeCost is the part of each request's cost that is not load. RateLimiter and Scheduler bound that part.
+	// freeCost is the part of each request's cost that an ordinary change takes. RateLimiter and Scheduler bound that part.
 	freeCost = 40 * time.Microsecond
+	// minRequestCost is the least that a tenant's HTTP request counts, so that 1,000 a second are not light.
+	minRequestCost = 5 * time.Microsecond
 	// LargeCost separates small requests from large ones.
 	LargeCost = 2 * time.Millisecond
 
-	// An account is heavy above heavyLoad, which a steady 0.5% of one core reaches, and idle below idleLoad.
-	heavyLoad         = 10 * time.Millisecond
-	idleLoad          = time.Millisecond
-	costTimeConstant  = 2 * time.Second
+	// An account is light while its small requests take under 1/lightSlowdown of a core, on average over rateWindow.
+	lightSlowdown = 200
+	rateWindow    = 2 * time.Second
+
 	usageTimeConstant = time.Minute
-	// meanCostWeight is the inverse of the weight that the latest request has in account.meanCost.
+	// meanCostWeight is the inverse of the weight that the latest request has in a mean cost.
 	meanCostWeight = 4
 )
 
+// An instant is a time since the first use of a FairQueue. Unlike a time.Time, it is no work for the garbage collector.
+type instant = time.Duration
+
+// A meter is a leaky bucket: the instant at which the costs so far are within a share of time.
+type meter instant
+
+// addDelay credits no time that has passed unused, except for burst. It keeps the meter within maxDelay of now.
+func (m *meter) addDelay(delay, burst, maxDelay time.Duration, now instant) {
+	*m = meter(min(max(instant(*m), now-burst)+delay, now+maxDelay))
+}
+
+func (m meter) getDelay(now instant) time.Duration { return instant(m) - now }
+
 type account struct {
-	key        AccountKey
-	updateTime time.Time
-	// load is the sum and meanCost the moving average of the results of getLoadCost. Both decay with costTimeConstant.
-	load, meanCost time.Duration
-	// meanBulkCost replaces meanCost for bulk transactions, whose cost says nothing about the account's other requests.
-	meanBulkCost time.Duration
+	updateTime instant
 	// usage is the sum of all costs. It and refusalCount decay with usageTimeConstant.
 	usage        time.Duration
 	refusalCount float64
-	// requestCount decays with costTimeConstant.
-	requestCount float64
-	// stallCost is the part of usage that RecordApplierCost found in stalls.
-	stallCost time.Duration
-	// These decay with costTimeConstant. See tryAdmitExempt.
-	exemptAttemptCount, exemptionCount float64
-	// exemptionStartTime ends the suspension of exemptions that follows a stall during an exempt request.
-	exemptionStartTime time.Time
-
-	// activeCost is the predicted cost of the activeCount requests in progress.
-	activeCount    int
-	activeCost     time.Duration
-	waitingTickets []*Ticket
-	// activeExemptCount is a part of activeCount.
-	activeExemptCount int
-	// isFlooding is the tenant's state at updateTime. It is false for a trusted account. See also IsForNotices.
-	isFlooding bool
+	// smallLoad meters the small requests against the share of a light account.
+	smallLoad meter
+	// meanCosts corrects estimates that are too low. Index 1 is for bulk requests, whose cost says nothing about the others.
+	meanCosts [2]time.Duration
+	// activeSmallCost is the predicted cost of the small ones among the activeCount requests that are waiting or in progress.
+	activeCount     int
+	activeSmallCost time.Duration
+	// paced is nil until the account needs a queue. Most never do.
+	paced *pacedAccount
 }
 
-func getExcessCost(cost time.Duration) time.Duration { return max(cost-freeCost, 0) }
+type pacedAccount struct {
+	// finishTags holds, for each bucket, the virtual time at which the account's work ends. They include pendingCosts, the predictions
+	// of the tickets that have not been released.
+	finishTags, pendingCosts [bucketKindCount]time.Duration
+	// These meter the paced requests, their waits, the stalls of the applier, and the attempts to send an urgent request.
+	load, waits, stalls, urgentAttempts meter
+	// urgentStartTime ends the suspension of urgent requests that follows a stall during one of them.
+	urgentStartTime   instant
+	activeUrgentCount int
+	// blocked holds the tickets beyond maxActiveCount, in the order of their arrival.
+	blocked []*Ticket
+}
+
+func (a *account) getPaced() *pacedAccount {
+	if a.paced == nil {
+		a.paced = new(pacedAccount)
+	}
+	return a.paced
+}
 
 // getDecayFactor returns the fraction of an exponentially decaying value that remains after elapsed.
 func getDecayFactor(elapsed, timeConstant time.Duration) float64 {
 	return math.Exp(-float64(elapsed) / float64(timeConstant))
 }
 
-func (a *account) applyDecay(now time.Time) {
-	elapsed := now.Sub(a.updateTime)
-	costDecay, usageDecay := getDecayFactor(elapsed, costTimeConstant), getDecayFactor(elapsed, usageTimeConstant)
-	a.load = time.Duration(float64(a.load) * costDecay)
-	meanDecay := 1.0
-	if a.isFlooding { // Neither refusals nor waiting make a request cheaper.
-		meanDecay = usageDecay
-	} else if len(a.waitingTickets) == 0 {
-		meanDecay = costDecay
+func (a *account) applyDecay(isFlooding bool, now instant) {
+	elapsed := now - a.updateTime
+	decay := getDecayFactor(elapsed, usageTimeConstant)
+	a.usage, a.refusalCount, a.updateTime = time.Duration(float64(a.usage)*decay), a.refusalCount*decay, now
+	if a.meanCosts == [2]time.Duration{} {
+		return
 	}
-	a.meanCost, a.meanBulkCost = time.Duration(float64(a.meanCost)*meanDecay), time.Duration(float64(a.meanBulkCost)*meanDecay)
-	a.usage = time.Duration(float64(a.usage) * usageDecay)
-	a.stallCost = time.Duration(float64(a.stallCost) * usageDecay)
-	a.requestCount *= costDecay
-	a.exemptAttemptCount *= costDecay
-	a.exemptionCount *= costDecay
-	a.refusalCount *= usageDecay
-	a.updateTime = now
+	if !isFlooding { // Neither refusals nor waiting make a flooding account's requests cheaper.
+		decay = getDecayFactor(elapsed, rateWindow)
+	}
+	for index, cost := range a.meanCosts {
+		a.meanCosts[index] = time.Duration(float64(cost) * decay)
+	}
 }
 
-// getLoadCost returns the part of one request's cost that is paced. No request of a flooding account is free.
-func (a *account) getLoadCost(cost time.Duration) time.Duration {
-	if a.isFlooding {
-		return max(cost, freeCost)
-	}
-	return getExcessCost(cost)
-}
-
-func (a *account) addCost(cost time.Duration, isBulk bool) {
-	a.usage += cost
-	a.load += a.getLoadCost(cost)
-	mean := &a.meanCost
+func (a *account) getMeanCost(isBulk bool) *time.Duration {
 	if isBulk {
-		mean = &a.meanBulkCost
+		return &a.meanCosts[1]
 	}
-	*mean += (a.getLoadCost(cost) - *mean) / meanCostWeight
+	return &a.meanCosts[0]
 }
 
-// predictCost corrects an estimate that is below what the account's recent requests cost.
-func (a *account) predictCost(request Request) time.Duration {
-	cost := max(a.getLoadCost(request.Estimate), a.meanCost)
-	if request.IsBulk {
-		return max(cost, a.meanBulkCost)
+// isLight reports whether a further small cost leaves the account light.
+func (a *account) isLight(cost time.Duration, now instant) bool {
+	return max(a.smallLoad.getDelay(now), 0)+cost*lightSlowdown <= rateWindow
+}
+
+// getPacedCost returns the part of one request's cost that counts. No request of a flooding tenant is free.
+func getPacedCost(key AccountKey, cost time.Duration, isFlooding bool) time.Duration {
+	switch {
+	case isFlooding:
+		return max(cost, freeCost)
+	case key.Origin == OriginTenant && key.Class != ClassWrite:
+		return max(cost-freeCost, minRequestCost)
+	default:
+		return max(cost-freeCost, 0)
 	}
-	return cost
 }

@@ -2,8 +2,7 @@ package admission
 
 import (
 	"context"
-	"fmt"
-	"hash/maphash"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,9 +39,9 @@ func TestRateLimiter(t *testing.T) {
 		require.True(t, limiter.Take(1, 10, 5))
 		require.True(t, limiter.Take(1, 100, 200), "a changed rate")
 
-		time.Sleep(2 * evictionInterval)
+		time.Sleep(3 * time.Minute)
 		require.True(t, limiter.Take(3, 10, 1))
-		require.Len(t, limiter.buckets, 1)
+		require.Len(t, maps.Collect(limiter.buckets.iterate()), 1)
 	})
 }
 
@@ -54,15 +53,7 @@ type schedulerTest struct {
 
 func newSchedulerTest(t *testing.T) schedulerTest {
 	scheduler := NewScheduler(SchedulerConfig{Window: 1, CostWindow: 1000, LightWindow: 2, LightLoad: 5, QueueLength: 2, QueueTimeout: time.Second})
-	var tenants []string
-	usedSlots := map[uint64]bool{}
-	for index := 0; len(tenants) < 3; index++ {
-		tenant := fmt.Sprint("tenant-", index)
-		if slot := maphash.String(scheduler.seed, tenant) % loadSlotCount; !usedSlots[slot] {
-			usedSlots[slot] = true
-			tenants = append(tenants, tenant)
-		}
-	}
+	tenants := []string{"light", "medium", "heavy"}
 	require.NoError(t, scheduler.Acquire(t.Context(), tenants[2], 100))
 	return schedulerTest{scheduler, tenants[0], tenants[1], tenants[2]}
 }

@@ -75,9 +75,9 @@ func (g *CongestionGate) TryAdmit(write NetworkWrite) (isAdmitted, isCongested b
 	return limiter.AllowN(time.Now(), min(write.OperationCount, congestionBurst)), true
 }
 
-// Wait returns nil once TryAdmit has admitted write, and ErrCongested if that takes longer than a throttled request may wait.
+// Wait returns nil once TryAdmit has admitted write, and ErrCongested if that takes longer than a request may wait in a FairQueue.
 func (g *CongestionGate) Wait(ctx context.Context, write NetworkWrite) error {
-	for deadline := time.Now().Add(throttleTimeout); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(queueTimeout); time.Now().Before(deadline); {
 		if isAdmitted, _ := g.TryAdmit(write); isAdmitted {
 			return nil
 		}

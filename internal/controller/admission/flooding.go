@@ -1,136 +1,112 @@
 package admission
 
-import "time"
-
-const (
-	// floodingPeriod is the time for which a tenant floods after it has sent more than it could be served.
-	floodingPeriod         = 10 * time.Second
-	floodingReportInterval = time.Second
-	// The tenants that do not flood may use 1/totalSlowdown of a core in all queues together, and totalOverdraft of future time.
-	totalSlowdown  = 4
-	totalOverdraft = time.Second
-	// Above heavyRequestRate per second, each request of a tenant adds heavyRequestCost to that total, or less if its rate limit
-	// would then exceed the share of one queue.
-	heavyRequestRate = 100
-	heavyRequestCost = 100 * time.Microsecond
-	// The queues are contended while contendedAccountCount accounts wait that do not flood.
-	contendedAccountCount = 3
-	// A stall is a transaction that occupies the applier for over minStallCost. Beyond stallAllowance, a tenant's stalls get
-	// 1/maxStallSlowdown of the time, which other tenants' 99th percentile does not show.
-	minStallCost     = 20 * time.Millisecond
-	stallAllowance   = 300 * time.Millisecond
-	maxStallSlowdown = 1000
+import (
+	"maps"
+	"time"
 )
 
-// RecordApplierCost must precede Charge for the same transaction. A tenant whose own tokens cause repeated stalls floods.
-func (t *Throttle) RecordApplierCost(key AccountKey, cost time.Duration) {
-	if cost <= minStallCost || key.IsTrusted {
-		return
+// A tenant floods while it asks for more than it can be served. Fair queueing alone would give it as much as any other tenant, and
+// would keep every bucket saturated. So its requests move to buckets whose shares shrink with the number of such tenants.
+
+const (
+	floodingPeriod = 10 * time.Second
+	// A bucket is contended while contendedAccountCount other accounts wait in it, or while its share is overdrawn by maxOverdraft.
+	contendedAccountCount = 3
+	maxOverdraft          = time.Second
+	// An account is backlogged once it has waited in buckets during 1/waitSlowdown of the time.
+	waitSlowdown = 3
+	// A stall is a transaction that occupies the applier for over minStallCost. A tenant gets stallAllowance of them in stallWindow.
+	minStallCost   = 20 * time.Millisecond
+	stallAllowance = 300 * time.Millisecond
+	stallWindow    = time.Minute
+)
+
+type floodingSet struct {
+	endTimes      map[string]instant // By tenant.
+	nextPruneTime instant
+}
+
+func (s *floodingSet) contains(tenant string, now instant) bool { return s.endTimes[tenant] > now }
+
+func (s *floodingSet) add(tenant string, duration time.Duration, now instant) {
+	if s.count(now); s.endTimes == nil {
+		s.endTimes = map[string]instant{}
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := time.Now()
-	owner := t.getAccount(key, now)
-	endTime := now.Add(min(cost*maxStallSlowdown, maxStallDelay))
-	if owner.activeExemptCount > 0 {
-		owner.exemptionStartTime = endTime
+	s.endTimes[tenant] = max(s.endTimes[tenant], now+duration)
+}
+
+// count may include the tenants that have stopped flooding in the last second.
+func (s *floodingSet) count(now instant) int {
+	if now >= s.nextPruneTime {
+		s.nextPruneTime = now + time.Second
+		maps.DeleteFunc(s.endTimes, func(_ string, endTime instant) bool { return endTime <= now })
 	}
-	if owner.stallCost > stallAllowance {
-		t.markFlooding(key.Tenant, endTime)
-	}
-	owner.stallCost += min(cost, stallAllowance)
+	return len(s.endTimes)
 }
 
 // MarkFlooding records that any limit has refused a request sent with one of the tenant's own tokens.
-func (t *Throttle) MarkFlooding(tenant string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.markFlooding(tenant, time.Now().Add(floodingPeriod))
+func (q *FairQueue) MarkFlooding(tenant string) {
+	now := q.lock()
+	defer q.mutex.Unlock()
+	q.flooding.add(tenant, floodingPeriod, now)
 }
 
 // IsFlooding reports whether the tenant's own tokens have recently sent more than they could be served.
-func (t *Throttle) IsFlooding(tenant string) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.floodingEndTimes[tenant].After(time.Now())
+func (q *FairQueue) IsFlooding(tenant string) bool {
+	now := q.lock()
+	defer q.mutex.Unlock()
+	return q.flooding.contains(tenant, now)
 }
 
-// AdoptFlooding records a call of ReportFlooding on another replica.
-func (t *Throttle) AdoptFlooding(tenant string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.extendFlooding(tenant, time.Now().Add(floodingPeriod))
-}
-
-func (t *Throttle) markFlooding(tenant string, endTime time.Time) {
-	isExtended := t.extendFlooding(tenant, endTime)
-	if isExtended && t.ReportFlooding != nil {
-		go t.ReportFlooding(tenant)
-	}
-}
-
-// extendFlooding returns false, and changes nothing, if endTime adds less than floodingReportInterval.
-func (t *Throttle) extendFlooding(tenant string, endTime time.Time) bool {
-	if endTime.Sub(t.floodingEndTimes[tenant]) < floodingReportInterval {
+// detectFlooding is called for a ticket that has to wait in b. A sender that awaits each response is never refused, so only its
+// waits show that it floods. Ordinary requests do not count, so a tenant that returns below its rate limits recovers.
+func (q *FairQueue) detectFlooding(t *Ticket, b *bucket, isFlooding bool, now instant) (hasBegun bool) {
+	owner := t.owner.paced
+	if t.request.Origin != OriginTenant || t.cost <= freeCost || b.kind == bucketUrgent {
 		return false
 	}
-	if t.floodingEndTimes == nil {
-		t.floodingEndTimes = map[string]time.Time{}
+	isRepeated := owner.pendingCosts[b.kind] > 0 || owner.load.getDelay(now) > 0
+	isBacklogged := (isFlooding || owner.waits.getDelay(now) > rateWindow) && b.getDelay(owner, now) > 0
+	if isBacklogged || !isFlooding && isRepeated && isContended(b, t.owner) {
+		q.flooding.add(t.request.Tenant, floodingPeriod, now)
+		return !isFlooding
 	}
-	t.floodingEndTimes[tenant] = endTime
-	return true
+	return false
 }
 
-// CountRequest records a request with one of the tenant's own tokens, and returns IsFlooding. Tenants that each stay within their
-// rate limit could otherwise saturate a replica together.
-func (t *Throttle) CountRequest(tenant string, rateLimit int) (isFlooding bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := time.Now()
-	owner := t.getAccount(AccountKey{Tenant: tenant, Class: ClassRead}, now)
-	owner.requestCount++
-	if owner.requestCount > heavyRequestRate*costTimeConstant.Seconds() {
-		t.addTotalCost(owner, min(heavyRequestCost, time.Second/queueSlowdown/time.Duration(rateLimit)), true, now)
-	}
-	return owner.isFlooding
-}
-
-// addTotalCost makes a tenant flood that was already heavy, if the share of all queues together is used up.
-func (t *Throttle) addTotalCost(owner *account, cost time.Duration, wasHeavy bool, now time.Time) {
-	if owner.key.IsTrusted || owner.isFlooding {
-		return
-	}
-	delay := max(t.totalOpenTime.Sub(now), 0)
-	if delay > totalOverdraft && wasHeavy {
-		t.markFlooding(owner.key.Tenant, now.Add(floodingPeriod))
-	}
-	t.totalOpenTime = now.Add(min(delay+cost*totalSlowdown, 2*totalOverdraft))
-}
-
-// addsToContention reports whether a tenant's own token asks for more expensive work while others wait for their first. When many
-// tenants start at once, that shows the flooding ones before they have used up any share.
-func (t *Throttle) addsToContention(ticket *Ticket) bool {
-	owner := ticket.owner
-	if owner.key.IsTrusted || ticket.cost <= LargeCost || len(owner.waitingTickets) == 0 && owner.load+owner.activeCost <= heavyLoad {
-		return false
-	}
-	waitingCount := 0
-	for _, other := range t.waitingAccounts {
-		if other != owner && !other.isFlooding {
-			waitingCount++
+// isContended reports whether contendedAccountCount accounts other than owner wait in b.
+func isContended(b *bucket, owner *account) bool {
+	others := map[*account]bool{}
+	b.waiting.Scan(func(t *Ticket) bool { // maxActiveCount bounds the tickets of each.
+		if t.owner != owner {
+			others[t.owner] = true
 		}
-	}
-	return waitingCount >= contendedAccountCount
+		return len(others) < contendedAccountCount
+	})
+	return len(others) == contendedAccountCount
 }
 
-// exceedsShare reports whether the ticket waits because a tenant's own tokens have helped to use up the share of its queue.
-// A sender that awaits each response is never refused, so only this shows that it floods. Ordinary requests do not
-// count, so a tenant that returns below its rate limits recovers.
-func (ticket *Ticket) exceedsShare(now time.Time) bool {
-	owner := ticket.owner
-	if owner.key.IsTrusted || ticket.queue == nil || ticket.cost <= freeCost {
-		return false
+// recordLoad makes a tenant flood that exceeds a bucket's share by itself, or keeps adding to one that is overdrawn. Requests
+// without a ticket, and those of other replicas, can do that.
+func (q *FairQueue) recordLoad(key AccountKey, owner *pacedAccount, b *bucket, cost time.Duration, now instant) {
+	previousDelay := owner.load.getDelay(now)
+	owner.load.addDelay(cost*bucketSlowdown, 0, 2*rateWindow, now)
+	isOverdrawing := b.kind == bucketSmall && b.share.getDelay(now) > maxOverdraft
+	if key.Origin == OriginTenant && (previousDelay > rateWindow || isOverdrawing) {
+		q.flooding.add(key.Tenant, floodingPeriod, now)
 	}
-	// The work in progress is not yet charged, so a saturated queue can appear open by up to one window.
-	return (owner.isFlooding || owner.load > heavyLoad) && ticket.queue.getDelay(owner, now) > -queueWindow*queueSlowdown
+}
+
+// recordStall reports whether the tenant has exceeded its allowance. It then floods for 1,000 times the stall, which other
+// tenants' 99th percentile does not show.
+func (q *FairQueue) recordStall(tenant string, owner *pacedAccount, cost time.Duration, now instant) (isExcessive bool) {
+	duration := min(cost*maxLargeWriteSlowdown, maxStallPause)
+	if owner.activeUrgentCount > 0 {
+		owner.urgentStartTime = now + duration
+	}
+	if isExcessive = owner.stalls.getDelay(now) > stallWindow; isExcessive {
+		q.flooding.add(tenant, duration, now)
+	}
+	owner.stalls.addDelay(min(cost, stallAllowance)*(stallWindow/stallAllowance), 0, 2*stallWindow, now)
+	return isExcessive
 }

@@ -1,25 +1,22 @@
 package admission
 
 import (
-	"maps"
+	"cmp"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
-const (
-	// burstSeconds is the size of a token bucket, in seconds of its rate.
-	burstSeconds = 2
-	// evictionInterval is the time between removals of full buckets, which equal new ones.
-	evictionInterval = time.Minute
-)
+const defaultBurstSeconds = 2
 
 // A RateLimiter keeps one token bucket per tenant. The zero value is ready to use.
 type RateLimiter struct {
-	mutex        sync.Mutex
-	buckets      map[uint64]*rate.Limiter
-	nextEviction time.Time
+	// BurstSeconds is the size of a bucket, in seconds of its rate. The default is 2.
+	BurstSeconds int
+
+	mutex   sync.Mutex
+	buckets recentTable[uint64, *rate.Limiter]
 }
 
 // Take removes cost tokens from a tenant's bucket, which refills at ratePerSecond, and reports whether the
@@ -40,19 +37,12 @@ func (l *RateLimiter) Charge(tenantID uint64, ratePerSecond, cost int) {
 func (l *RateLimiter) getBucket(tenantID uint64, ratePerSecond int, now time.Time) *rate.Limiter {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.buckets == nil {
-		l.buckets = map[uint64]*rate.Limiter{}
+	burstSeconds := cmp.Or(l.BurstSeconds, defaultBurstSeconds)
+	// Even an overdrawn bucket is full by then, and equals a new one.
+	lifetime := max(time.Minute, 2*time.Duration(burstSeconds)*time.Second)
+	bucket := l.buckets.getOrAdd(tenantID, lifetime, now)
+	if *bucket == nil || (*bucket).Limit() != rate.Limit(ratePerSecond) {
+		*bucket = rate.NewLimiter(rate.Limit(ratePerSecond), burstSeconds*ratePerSecond)
 	}
-	if now.After(l.nextEviction) {
-		l.nextEviction = now.Add(evictionInterval)
-		maps.DeleteFunc(l.buckets, func(_ uint64, bucket *rate.Limiter) bool {
-			return bucket.TokensAt(now) >= float64(bucket.Burst())
-		})
-	}
-	bucket := l.buckets[tenantID]
-	if bucket == nil || bucket.Limit() != rate.Limit(ratePerSecond) {
-		bucket = rate.NewLimiter(rate.Limit(ratePerSecond), burstSeconds*ratePerSecond)
-		l.buckets[tenantID] = bucket
-	}
-	return bucket
+	return *bucket
 }

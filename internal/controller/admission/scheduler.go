@@ -3,7 +3,6 @@ package admission
 import (
 	"context"
 	"errors"
-	"hash/maphash"
 	"sync"
 	"time"
 
@@ -16,9 +15,8 @@ var ErrOverloaded = errors.New("the replica is overloaded, and this tenant has o
 const (
 	// loadTimeConstant is the time in which a tenant's load decays to 1/e.
 	loadTimeConstant = time.Second
-	// loadSlotCount is the size of the hash table of loads. Tenants that collide share a load, as in
-	// stochastic fair queueing, so the table needs no eviction.
-	loadSlotCount = 1 << 16
+	// loadLifetime is the least time for which an unused load is kept.
+	loadLifetime = 15 * loadTimeConstant
 )
 
 // SchedulerConfig holds the limits of a Scheduler.
@@ -39,11 +37,10 @@ type SchedulerConfig struct {
 // here instead, in ascending order of each tenant's load: its exponentially decayed offered cost.
 type Scheduler struct {
 	config    SchedulerConfig
-	seed      maphash.Seed
 	startTime time.Time
 
 	mutex       sync.Mutex
-	loads       [loadSlotCount]load
+	loads       recentTable[string, load]
 	activeCount int
 	activeCost  int
 	sequence    uint64
@@ -68,7 +65,6 @@ func NewScheduler(config SchedulerConfig) *Scheduler {
 	isBefore := func(a, b *waiter) bool { return a.load < b.load || a.load == b.load && a.sequence < b.sequence }
 	return &Scheduler{
 		config:    config,
-		seed:      maphash.MakeSeed(),
 		startTime: time.Now(),
 		queue:     btree.NewBTreeGOptions(isBefore, btree.Options{NoLocks: true}),
 	}
@@ -119,10 +115,10 @@ func (s *Scheduler) GetQueueLength() int {
 
 // admitOrEnqueue returns nil if the transaction is admitted at once.
 func (s *Scheduler) admitOrEnqueue(tenant string, cost int) *waiter {
-	slot := &s.loads[maphash.String(s.seed, tenant)%loadSlotCount]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Since(s.startTime)
+	slot := s.loads.getOrAdd(tenant, loadLifetime, s.startTime.Add(now))
 	decay := getDecayFactor(now-slot.updateTime, loadTimeConstant)
 	*slot = load{value: slot.value*decay + float64(cost), updateTime: now}
 

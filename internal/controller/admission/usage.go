@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"maps"
 	"runtime"
 	"slices"
 	"time"
@@ -26,15 +27,58 @@ type accountUsage struct {
 	share, refusalsPerSecond float64
 }
 
+// MinBusyShare is the share of a core above which ListBusiestUsage includes an account.
+const MinBusyShare = 0.001
+
+const minBusyUsage = time.Duration(MinBusyShare * float64(usageTimeConstant))
+
 // ListTopUsage returns at most limit tenants, in descending order of their total share. limit must be positive.
-func (t *Throttle) ListTopUsage(limit int) []Usage {
+func (q *FairQueue) ListTopUsage(limit int) []Usage {
+	const accountsPerLock = 1024 // The applier's charges wait for the lock.
 	var accounts []accountUsage
-	t.visitAccounts(func(owner *account, now time.Time) {
-		if !owner.key.IsForNotices {
-			perSecond := getDecayFactor(now.Sub(owner.updateTime), usageTimeConstant) / usageTimeConstant.Seconds()
-			accounts = append(accounts, accountUsage{owner.key.Tenant, owner.key.Class, owner.usage.Seconds() * perSecond, owner.refusalCount * perSecond})
+	isListed := map[*account]bool{}
+	now := q.lock()
+	for key, owner := range q.accounts.iterate() {
+		if !isListed[owner] {
+			accounts, isListed[owner] = appendUsage(accounts, key, owner, now), true
 		}
+		if len(isListed)%accountsPerLock == 0 {
+			q.mutex.Unlock()
+			runtime.Gosched()
+			now = q.lock()
+		}
+	}
+	q.mutex.Unlock()
+	return selectTopUsage(accounts, limit)
+}
+
+// ListBusiestUsage is ListTopUsage for the accounts above MinBusyShare. Its time does not depend on the number of tenants.
+func (q *FairQueue) ListBusiestUsage(limit int) []Usage {
+	var accounts []accountUsage
+	now := q.lock()
+	q.pruneBusiestAccounts(now)
+	for key, owner := range q.busiestAccounts {
+		accounts = appendUsage(accounts, key, owner, now)
+	}
+	q.mutex.Unlock()
+	return selectTopUsage(accounts, limit)
+}
+
+func (q *FairQueue) pruneBusiestAccounts(now instant) {
+	maps.DeleteFunc(q.busiestAccounts, func(_ AccountKey, owner *account) bool {
+		return float64(owner.usage)*getDecayFactor(now-owner.updateTime, usageTimeConstant) < float64(minBusyUsage)
 	})
+}
+
+func appendUsage(accounts []accountUsage, key AccountKey, owner *account, now instant) []accountUsage {
+	if key.Origin == OriginNotices {
+		return accounts
+	}
+	perSecond := getDecayFactor(now-owner.updateTime, usageTimeConstant) / usageTimeConstant.Seconds()
+	return append(accounts, accountUsage{key.Tenant, key.Class, owner.usage.Seconds() * perSecond, owner.refusalCount * perSecond})
+}
+
+func selectTopUsage(accounts []accountUsage, limit int) []Usage {
 	usages, indexes := make([]Usage, 0, len(accounts)), make(map[string]int, len(accounts))
 	for _, account := range accounts {
 		index, exists := indexes[account.tenant]
@@ -47,7 +91,7 @@ func (t *Throttle) ListTopUsage(limit int) []Usage {
 	compareUsages := func(a, b Usage) int {
 		return cmp.Or(cmp.Compare(b.getTotalShare(), a.getTotalShare()), cmp.Compare(a.Tenant, b.Tenant))
 	}
-	var top []Usage // Sorting all of a region's tenants would take most of a scrape.
+	var top []Usage // Sorting all of a region's tenants would take most of the request.
 	for _, usage := range usages {
 		if len(top) < limit || usage.getTotalShare() >= top[limit-1].getTotalShare() {
 			index, _ := slices.BinarySearchFunc(top, usage, compareUsages)
@@ -57,34 +101,9 @@ func (t *Throttle) ListTopUsage(limit int) []Usage {
 	return top
 }
 
-// visitAccounts calls visit with the mutex held. It releases that regularly, because the applier's charges wait for it.
-func (t *Throttle) visitAccounts(visit func(owner *account, now time.Time)) {
-	const accountsPerLock = 1024
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now, visitCount := time.Now(), 0
-	for _, owner := range t.accounts {
-		visit(owner, now)
-		if visitCount++; visitCount%accountsPerLock == 0 {
-			t.mutex.Unlock()
-			runtime.Gosched()
-			t.mutex.Lock()
-			now = time.Now()
-		}
-	}
-}
-
-func (t *Throttle) deleteIdleAccounts() {
-	t.visitAccounts(func(owner *account, now time.Time) {
-		if owner.applyDecay(now); owner.usage < minUsage && owner.activeCount == 0 && len(owner.waitingTickets) == 0 {
-			delete(t.accounts, owner.key)
-		}
-	})
-}
-
 // GetTotalCost returns the sum of all charges of a class.
-func (t *Throttle) GetTotalCost(class Class) time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.totalCosts[class]
+func (q *FairQueue) GetTotalCost(class Class) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.totalCosts[class]
 }

@@ -17,11 +17,10 @@ func TestFloodingTenantRevokesAfterAnUnforeseenCost(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.commit(newRulePut("acme", "first", client.ActionAllow), newRulePut("acme", "second", client.ActionAllow))
-	throttle, token := f.restartWithThrottle(), f.tokens[client.RoleTenant]
+	fairQueue, token := f.restartWithFairQueue(), f.tokens[client.RoleTenant]
 	key := admission.AccountKey{Tenant: "acme"}
 	for range 3 { // Repeated stalls make the tenant flood, and close its queue, for two minutes.
-		throttle.RecordApplierCost(key, time.Second)
-		throttle.Charge(key, time.Second)
+		fairQueue.AddCharge(admission.Charge{AccountKey: key, Cost: time.Second, ApplierCost: time.Second})
 	}
 	deletion := []client.Operation{{Type: client.OperationRuleDelete, Tenant: "acme", Name: "first"}}
 	actual := f.send(token, http.MethodPost, "/v1/transactions", encodeJSON(t, client.Transaction{Operations: deletion}))

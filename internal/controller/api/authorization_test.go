@@ -47,7 +47,7 @@ func newHandlerRequest(ctx context.Context, token, method, target string, body i
 	return request
 }
 
-// callHandler requires restartWithThrottle.
+// callHandler requires restartWithFairQueue.
 func (f *fixture) callHandler(ctx context.Context, token, method, target string, body io.Reader) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
 	f.handler.ServeHTTP(recorder, newHandlerRequest(ctx, token, method, target, body))
@@ -66,7 +66,7 @@ func testTokenRevokedBeforeTheBodyArrivesIsRefused(t *testing.T) {
 		targets[route.ID], bodies[route.ID] = f.buildRequest(route, "acme")
 		secrets[route.ID] = f.createToken(client.Token{Name: route.ID, Role: client.RoleAdministrator})
 	}
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	for _, route := range routes {
 		if route.RequestBody == nil {
 			continue
@@ -79,7 +79,7 @@ func testTokenRevokedBeforeTheBodyArrivesIsRefused(t *testing.T) {
 	require.Len(t, f.replica.Consensus().GetMembers(), 1)
 }
 
-// sendOperations is commit for a replica that restartWithThrottle has started.
+// sendOperations is commit for a replica that restartWithFairQueue has started.
 func (f *fixture) sendOperations(operations ...client.Operation) {
 	actual := f.send(f.Token, http.MethodPost, "/v1/transactions", encodeJSON(f.t, client.Transaction{Operations: operations}))
 	require.Equal(f.t, http.StatusOK, actual.status, actual.body)
@@ -93,7 +93,7 @@ func testReusedSecretDoesNotKeepTheDeletedTokensRole(t *testing.T) {
 	for target, expectedStatus := range map[string]int{"/v1/tokens": http.StatusForbidden, "/v1/snapshot": http.StatusUnauthorized} {
 		f := newFixture(t)
 		secret := f.createToken(client.Token{Name: "demoted", Role: client.RoleAdministrator})
-		f.restartWithThrottle()
+		f.restartWithFairQueue()
 		ctx := hookContext{t.Context(), sync.OnceFunc(func() { f.demoteToken("demoted", secret) })}
 		assert.Equal(t, expectedStatus, f.callHandler(ctx, secret, http.MethodGet, target, nil).Code, target)
 	}
@@ -193,7 +193,7 @@ func TestTokenExpiredBeforeTheBodyArrivesIsRefused(t *testing.T) {
 
 func testTokenExpiredBeforeTheBodyArrivesIsRefused(t *testing.T) {
 	f := newFixture(t)
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	token := &client.Token{
 		Name: "expiring", Role: client.RoleAdministrator, SecretHash: client.HashTokenSecret("secret"), ExpiresAt: time.Now().Add(time.Second),
 	}
@@ -213,7 +213,7 @@ func testWriteWithARenewedSecretCanBeRepeated(t *testing.T) {
 	token := client.Token{Name: "renewed", Role: client.RoleAdministrator}
 	secret := f.createToken(token)
 	token.SecretHash = client.HashTokenSecret(secret)
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	body := encodeJSON(t, client.Transaction{Operations: []client.Operation{newRulePut("acme", "new", client.ActionAllow)}})
 	renewToken := sync.OnceFunc(func() {
 		f.sendOperations(client.Operation{Type: client.OperationTokenDelete, Name: token.Name},

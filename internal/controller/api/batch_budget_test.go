@@ -59,13 +59,13 @@ func TestBatchIsBoundedByItsImpliedCost(t *testing.T) {
 			f.createLargeNetwork(9000)
 			f.commit(client.Operation{Type: client.OperationPortCreate, Tenant: "acme", Port: &client.Port{Name: "moved", Network: "large"}},
 				client.Operation{Type: client.OperationNetworkCreate, Tenant: "acme", Network: &client.Network{Name: "empty", CIDR: "10.2.0.0/24"}})
-			throttle := f.restartWithThrottle()
+			fairQueue := f.restartWithFairQueue()
 			statuses := f.sendBatch(f.tokens[test.role], slices.Repeat(test.transactions, 60)...)
 			index := slices.Index(statuses, http.StatusTooManyRequests)
 			require.Positive(t, index)
 			require.Equal(t, []int{http.StatusTooManyRequests}, slices.Compact(statuses[index:]))
 			if name == "rejected deletions" {
-				require.False(t, throttle.IsFlooding("acme"))
+				require.False(t, fairQueue.IsFlooding("acme"))
 			}
 		})
 	}
@@ -88,8 +88,8 @@ func TestRefusalInABatchSpreadsOnlyToDependentTransactions(t *testing.T) {
 	f := newFixture(t)
 	f.commit(client.Operation{Type: client.OperationHostCreate, Name: "spare", TunnelAddress: "192.0.2.1"})
 	// A large request stays in progress, so the next one is refused.
-	_, err := f.restartWithThrottle().Acquire(t.Context(), admission.Request{
-		AccountKey: admission.AccountKey{Tenant: "initech", IsTrusted: true}, Estimate: time.Second,
+	_, err := f.restartWithFairQueue().Acquire(t.Context(), admission.Request{
+		AccountKey: admission.AccountKey{Tenant: "initech", Origin: admission.OriginAdministrator}, Estimate: time.Second,
 	})
 	require.NoError(t, err)
 	newToken := func(tenant string) []client.Operation {
@@ -123,8 +123,8 @@ func TestRefusalInABatchSpreadsOnlyToDependentTransactions(t *testing.T) {
 func TestReferenceInABatchKeepsItsOrderWithTheNamedResource(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	_, err := f.restartWithThrottle().Acquire(t.Context(), admission.Request{
-		AccountKey: admission.AccountKey{Tenant: "initech", IsTrusted: true}, Estimate: time.Second,
+	_, err := f.restartWithFairQueue().Acquire(t.Context(), admission.Request{
+		AccountKey: admission.AccountKey{Tenant: "initech", Origin: admission.OriginAdministrator}, Estimate: time.Second,
 	})
 	require.NoError(t, err)
 	newPeering := func(operationType, tenant, peer string) client.Operation {
@@ -180,7 +180,7 @@ func TestScaleOutToNewHostsIsNotRefused(t *testing.T) {
 	}
 	f.commit(hosts...)
 	for batch := range slices.Chunk(transactions, batchLength) {
-		batch = append(slices.Clip(batch), []client.Operation{newRulePut("globex", "light", client.ActionAllow)}) // It makes the throttle pace.
+		batch = append(slices.Clip(batch), []client.Operation{newRulePut("globex", "light", client.ActionAllow)}) // It makes the fair queue pace.
 		require.Equal(t, []int{http.StatusOK}, slices.Compact(f.sendBatch(f.Token, batch...)))
 	}
 }

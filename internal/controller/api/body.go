@@ -47,7 +47,7 @@ func (r *request) decodeBody(destination any) error {
 		// Growing the slice would allocate five times its final size.
 		transaction.Operations = make([]client.Operation, 0, min(int(objectCount), bytes.Count(body, []byte(`"type"`))))
 	}
-	if r.isFromTenant() { // The throttle admits larger bodies one at a time, which bounds their memory.
+	if r.isFromTenant() { // The fair queue admits larger bodies one at a time, which bounds their memory.
 		objectCount = min(objectCount, int64(admission.MaxEstimate/costPerBodyObject/2))
 	}
 	if decodedSize := objectCount * decodedObjectSize; decodedSize > smallBodySize {

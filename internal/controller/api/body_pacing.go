@@ -6,7 +6,7 @@ import (
 	"norvale.example/fabric/internal/controller/admission"
 )
 
-// The throttle admits a body only after it has arrived, so that a slow sender holds no queue. Tenants that start large uploads at once
+// The fair queue admits a body only after it has arrived, so that a slow sender holds no queue. Tenants that start large uploads at once
 // would grow the heap by tenantMemorySize in an instant, and every change would wait for the page faults and garbage collections.
 const (
 	// maxUnpacedBodySize is the largest body that can belong to a small request.

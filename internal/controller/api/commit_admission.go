@@ -39,10 +39,10 @@ func (s *server) admitTransaction(r *request, operations []client.Operation) (ac
 			}
 		}
 		if !slices.ContainsFunc(operations, isPeeringOperation) { // Spans, and records of other tenants, change on the applier.
-			work.Estimate = 0 // The throttle predicts the applier's part from the tenant's earlier charges.
+			work.Estimate = 0 // The fair queue predicts the applier's part from the tenant's earlier charges.
 		}
 	}
-	release, err = s.acquireThrottle(r.Context(), work)
+	release, err = s.acquireTicket(r.Context(), work)
 	return work.Tenant, release, err
 }
 
@@ -53,12 +53,12 @@ func mayActivatePeering(operation client.Operation) bool {
 	return isPeeringOperation(operation) && operation.Type != client.OperationPeeringDelete
 }
 
-// estimateOperations only selects a queue: the applier charges what it has counted.
+// estimateOperations only selects a bucket: the applier charges what it has counted.
 func (r *request) estimateOperations(state *intent.State, operations []client.Operation) admission.Request {
+	estimate, isBulk := replica.EstimateTransaction(state, r.actor, operations)
 	return admission.Request{
-		AccountKey: admission.AccountKey{Tenant: state.GetPayer(r.actor, operations), Class: admission.ClassWrite, IsTrusted: !r.isFromTenant()},
-		Estimate:   time.Duration(state.EstimateWork(r.actor, operations, intent.Work(admission.MaxEstimate))),
-		IsBulk:     state.IsLargeTransaction(r.actor, operations),
+		AccountKey: admission.AccountKey{Tenant: state.GetPayer(r.actor, operations), Class: admission.ClassWrite, Origin: replica.GetOrigin(r.actor)},
+		Estimate:   estimate, IsBulk: isBulk,
 
 		IsEstimateReliable: !slices.ContainsFunc(operations, mayActivatePeering),
 		IsRevocation:       intent.IsRevocation(operations),
@@ -75,22 +75,22 @@ func (r *request) getSchedulerKey(accountName string) string {
 }
 
 // getSlotCost returns the part of the scheduler's CostWindow that a transaction holds. A large one holds it throughout its preparation,
-// when it is not in the commit pipeline, so it must leave room for other senders. The throttle bounds how many are in progress.
+// when it is not in the commit pipeline, so it must leave room for other senders. The fair queue bounds how many are in progress.
 func getSlotCost(accountName string, operations []client.Operation) int {
 	const largeTransactionsPerWindow = 8
 	cost := getTransactionCost(operations)
-	if accountName == "" { // The throttle does not pace it.
+	if accountName == "" { // The fair queue does not pace it.
 		return cost
 	}
 	return min(cost, schedulerConfig.CostWindow/largeTransactionsPerWindow)
 }
 
-// acquireThrottle never delays work that concerns no tenant, such as fencing a host.
-func (s *server) acquireThrottle(ctx context.Context, work admission.Request) (release func(), err error) {
+// acquireTicket never delays work that concerns no tenant, such as fencing a host.
+func (s *server) acquireTicket(ctx context.Context, work admission.Request) (release func(), err error) {
 	if work.Tenant == "" {
 		return func() {}, nil
 	}
-	ticket, err := s.throttle.Acquire(ctx, work)
+	ticket, err := s.fairQueue.Acquire(ctx, work)
 	if err != nil {
 		return nil, newProblem(codeOverloaded, "tenant %.253q: %v", work.Tenant, err)
 	}
@@ -103,11 +103,11 @@ func (s *server) commitCommand(r *request, command intent.Command) (result repli
 	if err := s.waitForCongestion(r, command.Operations); err != nil {
 		return result, err
 	}
-	accountName, releaseThrottle, err := s.admitTransaction(r, command.Operations)
+	accountName, releaseTicket, err := s.admitTransaction(r, command.Operations)
 	if err != nil {
 		return result, err
 	}
-	release, err := s.acquireSlot(r.Context(), r.getSchedulerKey(accountName), getSlotCost(accountName, command.Operations), releaseThrottle)
+	release, err := s.acquireSlot(r.Context(), r.getSchedulerKey(accountName), getSlotCost(accountName, command.Operations), releaseTicket)
 	if err != nil {
 		return result, err
 	}
@@ -135,15 +135,15 @@ func (s *server) finishPreparation(r *request) {
 	r.reduceMemory(requestMemorySize)
 }
 
-// acquireSlot waits for a slot in the commit pipeline. It takes over the duty to call each of throttleReleases.
-func (s *server) acquireSlot(ctx context.Context, tenant string, cost int, throttleReleases ...func()) (func(commitErr error), error) {
+// acquireSlot waits for a slot in the commit pipeline. It takes over the duty to call each of ticketReleases.
+func (s *server) acquireSlot(ctx context.Context, tenant string, cost int, ticketReleases ...func()) (func(commitErr error), error) {
 	err := s.scheduler.Acquire(ctx, tenant, cost)
 	release := func() {
 		if err == nil {
 			s.scheduler.Release(cost)
 		}
-		for _, releaseThrottle := range throttleReleases {
-			releaseThrottle()
+		for _, releaseTicket := range ticketReleases {
+			releaseTicket()
 		}
 	}
 	if err != nil {
@@ -179,12 +179,14 @@ func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
 			continue
 		}
 		if rateRefusal == nil {
-			rateRefusal = s.checkTransactionRate(r, operations)
+			if rateRefusal = s.checkTransactionRate(r, operations); rateRefusal == nil {
+				rateRefusal = s.checkPeeringRate(r, operations)
+			}
 		}
 		refusals[index] = rateRefusal
 	}
 	workByTenant := sumEstimates(estimates, refusals)
-	throttleReleases, refusalsByTenant := s.acquireBatchThrottles(r.Context(), workByTenant)
+	ticketReleases, refusalsByTenant := s.acquireBatchTickets(r.Context(), workByTenant)
 	cost := 0
 	for index, work := range estimates {
 		refusals[index] = cmp.Or(refusals[index], refusalsByTenant[work.Tenant])
@@ -195,9 +197,9 @@ func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
 		}
 	}
 	if r.isFromTenant() && (rateRefusal != nil || len(refusalsByTenant) > 0) {
-		s.throttle.MarkFlooding(r.actor.TenantName)
+		s.fairQueue.MarkFlooding(r.actor.TenantName)
 	}
-	releaseSlot, err := s.acquireSlot(r.Context(), r.getSchedulerKey(getBatchAccount(estimates)), cost, throttleReleases...)
+	releaseSlot, err := s.acquireSlot(r.Context(), r.getSchedulerKey(getBatchAccount(estimates)), cost, ticketReleases...)
 	return refusals, isCongested, func(commitErr error) {
 		releaseSlot(commitErr)
 		s.finishWork(r, 0)
@@ -256,14 +258,14 @@ func getBatchAccount(estimates []admission.Request) (accountName string) {
 	return accountName
 }
 
-// acquireBatchThrottles waits only if the batch has one tenant, so that no tenant waits for another.
-func (s *server) acquireBatchThrottles(ctx context.Context, workByTenant map[string]admission.Request) (
+// acquireBatchTickets waits only if the batch has one tenant, so that no tenant waits for another.
+func (s *server) acquireBatchTickets(ctx context.Context, workByTenant map[string]admission.Request) (
 	releases []func(), refusals map[string]*client.Problem,
 ) {
 	refusals = map[string]*client.Problem{}
 	for tenant, work := range workByTenant {
 		work.MustNotWait = len(workByTenant) > 1
-		release, err := s.acquireBatchThrottle(ctx, work)
+		release, err := s.acquireBatchTicket(ctx, work)
 		if err != nil {
 			refusals[tenant] = convertError(err)
 		} else {
@@ -273,11 +275,11 @@ func (s *server) acquireBatchThrottles(ctx context.Context, workByTenant map[str
 	return releases, refusals
 }
 
-func (s *server) acquireBatchThrottle(ctx context.Context, work admission.Request) (release func(), err error) {
-	if work.IsTrusted && !work.MustNotWait {
+func (s *server) acquireBatchTicket(ctx context.Context, work admission.Request) (release func(), err error) {
+	if work.Origin.IsOperator() && !work.MustNotWait {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, operatorBatchTimeout)
 		defer cancel()
 	}
-	return s.acquireThrottle(ctx, work)
+	return s.acquireTicket(ctx, work)
 }

@@ -122,8 +122,8 @@ func (f *fixture) openRequest(method, target, body string) (*http.Response, erro
 	return f.transport.RoundTrip(request)
 }
 
-// restartWithThrottle restarts the replica behind a test server, and returns the throttle of that server.
-func (f *fixture) restartWithThrottle() *admission.Throttle {
+// restartWithFairQueue restarts the replica behind a test server, and returns the fair queue of that server.
+func (f *fixture) restartWithFairQueue() *admission.FairQueue {
 	member := f.Replicas[0]
 	require.NoError(f.t, member.Stop())
 	directory, logger, registry := member.Config.Directory, member.Config.Logger, prometheus.NewRegistry()
@@ -156,14 +156,14 @@ func (f *fixture) restartWithThrottle() *admission.Throttle {
 	f.t.Cleanup(running.Wait)
 	f.t.Cleanup(server.Close)
 	testutil.WaitUntil(f.t, "the replica is ready", func() bool { return opened.CheckReady(f.t.Context()) == nil })
-	return opened.Throttle()
+	return opened.FairQueue()
 }
 
 func TestExpensiveRequestsWithinTheRateLimitAreRefused(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.createLargeNetwork(9900)
-	throttle := f.restartWithThrottle()
+	fairQueue := f.restartWithFairQueue()
 	// An expensive request of each class stays in progress until the test ends, also among those of flooding tenants.
 	for _, account := range []admission.AccountKey{
 		{Tenant: "initech", Class: admission.ClassPreparation}, {Tenant: "hooli", Class: admission.ClassPreparation},
@@ -171,8 +171,8 @@ func TestExpensiveRequestsWithinTheRateLimitAreRefused(t *testing.T) {
 	} {
 		request := admission.Request{AccountKey: account, Estimate: time.Second}
 		testutil.WaitUntil(t, "the queue is occupied", func() bool {
-			throttle.MarkFlooding("initech")
-			_, err := throttle.Acquire(t.Context(), request)
+			fairQueue.MarkFlooding("initech")
+			_, err := fairQueue.Acquire(t.Context(), request)
 			return err == nil
 		})
 	}

@@ -36,7 +36,7 @@ func TestLargeBodyLeavesNoDeadlineWithinTheWait(t *testing.T) {
 
 func testLargeBodyLeavesNoDeadlineWithinTheWait(t *testing.T) {
 	f := newFixture(t)
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	for target, body := range map[string]string{
 		"/v1/enforcement":  `{"versions":[1]}`,
 		"/v1/transactions": `{"operations":[{"type":"host_update","name":"hypervisor-1"}]}`,

@@ -10,7 +10,7 @@ const (
 	versionWaitMemorySize = 8 << 10
 	// These cover the wait for a version whose scope is known.
 	awaitedVersionSize, dependencySize = 512, 32
-	// minPacedQueryCost is the least unforeseen cost of a read that passes through the throttle.
+	// minPacedQueryCost is the least unforeseen cost of a read that passes through the fair queue.
 	minPacedQueryCost = 100 * time.Microsecond
 )
 

@@ -23,7 +23,7 @@ func testRevokedTokenGetsNoVersionForAFingerprint(t *testing.T) {
 	secret, operations := f.tokens[client.RoleTenant], []client.Operation{{Type: client.OperationTenantCheck, Tenant: "acme"}}
 	_, err := f.NewClient(secret).CommitWithOptions(t.Context(), operations, client.CommitOptions{IdempotencyKey: "key", Fingerprint: "files"})
 	require.NoError(t, err)
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	revokeToken := sync.OnceFunc(func() { f.sendOperations(client.Operation{Type: client.OperationTokenDelete, Name: "acme-token"}) })
 	ctx := doneHookContext{t.Context(), func() {
 		if strings.Contains(string(debug.Stack()), "addFingerprint") { // A lagging replica applies the revocation in this read.

@@ -28,7 +28,7 @@ type fixture struct {
 	tokens map[string]string
 	// versions holds the version that created each tenant.
 	versions map[string]uint64
-	// replica and handler are set by restartWithThrottle.
+	// replica and handler are set by restartWithFairQueue.
 	replica *replica.Replica
 	handler http.Handler
 }

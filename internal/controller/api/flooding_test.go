@@ -19,11 +19,11 @@ import (
 func TestFloodingTenantIsRefusedBeforeItsBodyIsRead(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	throttle := f.restartWithThrottle()
+	fairQueue := f.restartWithFairQueue()
 	f.transport.ExpectContinueTimeout = time.Hour
 	testutil.WaitUntil(t, "a request is refused without its body", func() bool {
-		throttle.MarkFlooding("acme")
-		throttle.Charge(admission.AccountKey{Tenant: "acme", Class: admission.ClassPreparation}, time.Second)
+		fairQueue.MarkFlooding("acme")
+		fairQueue.AddCharge(admission.Charge{AccountKey: admission.AccountKey{Tenant: "acme", Class: admission.ClassPreparation}, Cost: time.Second})
 		body := strings.NewReader(strings.Repeat(" ", 1<<20))
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.Replicas[0].URL+"/v1/transactions", body)
 		require.NoError(t, err)

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
 )
 
 // The costs of a handler's work, from BenchmarkRoutes.
@@ -29,10 +29,7 @@ const (
 
 // getHandlerAccount returns the account that pays for the work of r's handler. Its tenant is empty if r concerns none.
 func (r *request) getHandlerAccount() admission.AccountKey {
-	return admission.AccountKey{
-		Tenant: cmp.Or(r.actor.TenantName, r.pathTenant), Class: r.class,
-		IsTrusted: !r.isFromTenant(), IsReadOnly: r.actor.Role == client.RoleReadOnly,
-	}
+	return admission.AccountKey{Tenant: cmp.Or(r.actor.TenantName, r.pathTenant), Class: r.class, Origin: replica.GetOrigin(r.actor)}
 }
 
 // beginWork waits until r may do work of the given cost. The work lasts until finishWork, which must precede any wait
@@ -47,10 +44,8 @@ func (s *server) beginWork(r *request, cost time.Duration) error {
 
 // acquireWork is beginWork for work that finishWork charges by the size of its response.
 func (s *server) acquireWork(r *request, estimate time.Duration) (err error) {
-	r.releaseWork, err = s.acquireThrottle(r.Context(), admission.Request{
-		AccountKey: r.getHandlerAccount(), Estimate: estimate,
-		IsBulk: r.class == admission.ClassPreparation && estimate > smallBodySize*costPerBodyByte,
-	})
+	r.isBulkWork = estimate > admission.LargeCost || r.class == admission.ClassPreparation && estimate > smallBodySize*costPerBodyByte
+	r.releaseWork, err = s.acquireTicket(r.Context(), admission.Request{AccountKey: r.getHandlerAccount(), Estimate: estimate, IsBulk: r.isBulkWork})
 	return err
 }
 
@@ -78,10 +73,10 @@ func (r *request) getUnchargedCost(responseSize int) time.Duration {
 func (s *server) finishWork(r *request, responseSize int) {
 	cost := r.getUnchargedCost(responseSize)
 	if account := r.getHandlerAccount(); cost > 0 && account.Tenant != "" {
-		s.throttle.Charge(account, cost)
+		s.fairQueue.AddCharge(admission.Charge{AccountKey: account, Cost: cost, IsBulk: r.isBulkWork})
 	}
 	if r.releaseWork != nil {
 		r.releaseWork()
 	}
-	r.workCost, r.releaseWork = 0, nil
+	r.workCost, r.releaseWork, r.isBulkWork = 0, nil, false
 }

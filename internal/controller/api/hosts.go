@@ -12,6 +12,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
 	"norvale.example/fabric/internal/platform/wallclock"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -61,7 +62,16 @@ func (s *server) getHost(r *request) (client.HostStatus, error) {
 
 // newSwitchHandler serves a query to the switch that the path value host names.
 func newSwitchHandler[Response any](query func(ctx context.Context, host string) (Response, error)) handler {
-	return newJSONHandler(func(r *request) (Response, error) { return query(r.Context(), r.PathValue("host")) })
+	return newJSONHandler(func(r *request) (response Response, err error) {
+		host, key := r.PathValue("host"), r.Header.Get(client.QueryIDHeader)
+		if len(key) > maxIdempotencyKeyLength {
+			return response, newFieldProblem(client.QueryIDHeader, "has %d bytes, expected at most %d", len(key), maxIdempotencyKeyLength)
+		}
+		if key != "" {
+			key = fmt.Sprintf("%d %q %s", r.actor.TokenID, r.URL.Path, key)
+		}
+		return diagnostics.JoinQuery(r.Context(), r.server.Diagnostics, key, func(ctx context.Context) (Response, error) { return query(ctx, host) })
+	})
 }
 
 func (s *server) tracePacket(r *request, packet *client.TraceRequest) (client.Trace, error) {

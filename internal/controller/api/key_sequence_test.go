@@ -27,7 +27,7 @@ func TestClientSendsTheLatestKeySequenceWithEachAttempt(t *testing.T) {
 
 func testClientSendsTheLatestKeySequenceWithEachAttempt(t *testing.T) {
 	f := newFixture(t)
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	for _, disablesRetry := range []bool{false, true} {
 		sequences := make(chan string, 100)
 		f.Client = f.newProxiedClient(f.Token, disablesRetry, func(writer http.ResponseWriter, request *http.Request) {

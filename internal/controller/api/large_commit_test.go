@@ -15,7 +15,7 @@ import (
 func TestLargeTransactionCommitsAfterASlowPreparation(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	body := encodeJSON(t, client.Transaction{Operations: newRulePuts("acme-network", 300)})
 	responses := make(chan response, 1)
 	// The preparation reserves ids, which needs the state's write lock. The delay exceeds the timeout of a small transaction.

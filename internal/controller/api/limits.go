@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"net/http"
+	"strings"
 	"time"
 
 	"norvale.example/fabric/client"
@@ -41,6 +42,8 @@ const (
 	operationsPerCostUnit = 25
 	// requestsPerTransaction is a tenant's rate limit for all requests, relative to that for transactions.
 	requestsPerTransaction = 4
+	// A tenant's own tokens may send peeringRequestBurst requests to other tenants, and then peeringRequestRate a second.
+	peeringRequestBurst, peeringRequestRate = 1000, 5
 )
 
 // The memory that requests in progress may hold, and estimates of what they hold.
@@ -93,7 +96,7 @@ func (s *server) admitRequest(r *request) error {
 		if !s.requestLimiter.Take(r.actor.TenantID, limit, 1) {
 			return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d requests per second", r.actor.TenantName, limit)
 		}
-		if s.throttle.CountRequest(r.actor.TenantName, limit) {
+		if s.fairQueue.IsFlooding(r.actor.TenantName) {
 			return s.admitFloodingRequest(r)
 		}
 	}
@@ -114,6 +117,22 @@ func (s *server) checkTransactionRate(r *request, operations []client.Operation)
 	}
 	if limit := r.transactionRateLimit; !s.writeLimiter.Take(r.actor.TenantID, limit, getTransactionCost(operations)) {
 		return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d changes per second", r.actor.TenantName, limit)
+	}
+	return nil
+}
+
+// checkPeeringRate bounds the notices that a tenant adds to the histories and watches of others. It does not depend on the target, so it
+// discloses nothing. Each withdrawal needs a request, so it is not counted.
+func (s *server) checkPeeringRate(r *request, operations []client.Operation) *client.Problem {
+	count := 0
+	for index := 0; index < len(operations) && r.isFromTenant(); index++ {
+		operation := &operations[index]
+		if target, _, _ := strings.Cut(operation.B, "/"); operation.Type == client.OperationPeeringRequest && target != r.actor.TenantName {
+			count++
+		}
+	}
+	if count > 0 && !s.peeringLimiter.Take(r.actor.TenantID, peeringRequestRate, count) {
+		return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d peering requests per second", r.actor.TenantName, peeringRequestRate)
 	}
 	return nil
 }

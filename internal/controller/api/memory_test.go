@@ -40,7 +40,7 @@ func (f *fixture) startUpload(token, target string, declaredSize int64, sentSize
 func TestIdleUploadsReserveOnlyWhatHasArrived(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	for role, target := range map[string]string{
 		client.RoleJoin: "/v1/enrollments", client.RoleReadOnly: "/v1/enforcement", client.RoleTenant: "/v1/transactions",
 	} {
@@ -68,7 +68,7 @@ func TestWaitsHoldOnlyTheMemoryOfTheirRequirements(t *testing.T) {
 func TestNoOperatorTokenUsesUpTheMemoryOfAnAdministrator(t *testing.T) {
 	f := newFixture(t)
 	portalToken := f.createToken(client.Token{Name: "portal", Role: client.RoleAdministrator})
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	for f.startUpload(f.tokens[client.RoleJoin], "/v1/enrollments", 100, 0) {
 	}
 	require.True(t, f.startUpload(portalToken, "/v1/transactions", 32<<20, 20<<20))
@@ -86,7 +86,7 @@ func TestTenantsCannotUseUpTheMemoryOfAnIdleTenant(t *testing.T) {
 		f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: name})
 		tokens = append(tokens, f.createToken(client.Token{Name: name, Role: client.RoleTenant, Tenant: name}))
 	}
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	for _, token := range tokens {
 		for f.startUpload(token, "/v1/transactions", 100, 0) {
 		}

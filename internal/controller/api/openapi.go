@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 
@@ -94,6 +95,14 @@ func describeParameters(route route) []*huma.Param {
 			In:          "header",
 			Description: "A retry with the same key and fingerprint returns the first result, whatever its operations.",
 			Schema:      &huma.Schema{Type: huma.TypeString, MaxLength: new(maxIdempotencyKeyLength)},
+		})
+	}
+	if slices.Contains([]string{"get_host_table", "get_host_difference", "get_host_connections", "get_host_counters"}, route.id) {
+		parameters = append(parameters, &huma.Param{
+			Name:        client.QueryIDHeader,
+			In:          "header",
+			Description: "A random value. A retry with the same one, within 10 s, continues the query instead of repeating it.",
+			Schema:      &huma.Schema{Type: huma.TypeString},
 		})
 	}
 	if route.id == "enroll_host" {

@@ -60,10 +60,10 @@ func (f *fixture) restoreWithoutLatePort(t *testing.T) {
 	s.Synchronize(version)
 	s.Close()
 	f.Cluster = controllertest.StartFromDirectory(t, directory, f.Token, func(settings controller.Settings) {
-		_, err := controller.Restore(t.Context(), directory, settings, path)
+		_, err := controller.Restore(t.Context(), directory, settings, path, 0)
 		require.NoError(t, err)
 	})
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	connectSwitch()
 	var receiver sync.WaitGroup
 	t.Cleanup(receiver.Wait)

@@ -22,7 +22,7 @@ func testTokenRevokedDuringTheChecksOfARemovalIsRefused(t *testing.T) {
 	f := newFixture(t)
 	secret := f.createToken(client.Token{Name: "revoked", Role: client.RoleAdministrator})
 	f.AddReplica("second")
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	revokeToken := sync.OnceFunc(func() { f.sendOperations(client.Operation{Type: client.OperationTokenDelete, Name: "revoked"}) })
 	ctx := hookContext{t.Context(), func() {
 		if strings.Contains(string(debug.Stack()), "removeReplica") { // The request has passed its authorization.
@@ -42,7 +42,7 @@ func TestRemovalRejectsEmptyOrRepeatedExpectedID(t *testing.T) {
 func testRemovalRejectsEmptyOrRepeatedExpectedID(t *testing.T) {
 	f := newFixture(t)
 	f.AddReplica("second")
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	for _, values := range [][]string{{""}, {"", "1"}, {"1", "2"}} {
 		request, actual := newHandlerRequest(t.Context(), f.Token, http.MethodDelete, "/v1/replicas/second", nil), httptest.NewRecorder()
 		request.Header[client.ExpectedReplicaIDHeader] = values

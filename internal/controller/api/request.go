@@ -40,6 +40,8 @@ type request struct {
 	memorySize int64
 	// clientWaitDuration is the time spent in waitForClient.
 	clientWaitDuration time.Duration
+	// isBulkWork is the admission.Request.IsBulk of the work in progress.
+	isBulkWork bool
 	// storedEntries has the old versions that the request asks about.
 	storedEntries intent.StoredEntries
 	// awaitedVersionCount is the argument of reserveWaitMemory.

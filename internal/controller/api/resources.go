@@ -106,10 +106,12 @@ func (s *server) getPolicy(r *request) (client.Policy, error) {
 		return client.Policy{}, err
 	}
 	return readTenant(s, r, func(state *intent.State) (client.Policy, error) {
-		return state.GetPolicy(r.actor, r.PathValue("tenant"))
+		policy, err := state.GetPolicy(r.actor, r.PathValue("tenant"))
+		policy.ClusterID = s.clusterID
+		return policy, err
 	})
 }
 
 func getIdentity(r *request) (client.Identity, error) {
-	return client.Identity{Name: r.actor.Name, Role: r.actor.Role, Tenant: r.actor.TenantName}, nil
+	return client.Identity{Name: r.actor.Name, Role: r.actor.Role, Tenant: r.actor.TenantName, ClusterID: r.server.clusterID}, nil
 }

@@ -5,7 +5,7 @@ import "net/http"
 // responseChunkSize is the most of an encoded response that a request holds in memory.
 const responseChunkSize = 128 << 10
 
-// A chunkWriter sends a response in chunks. Each is admitted and charged like a request, and no slot of the throttle
+// A chunkWriter sends a response in chunks. Each is admitted and charged like a request, and no slot of the fair queue
 // is held while the client reads.
 type chunkWriter struct {
 	request    *request

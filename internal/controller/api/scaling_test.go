@@ -65,7 +65,7 @@ func (f *fixture) buildSizedRequest(route documentedRoute, token string, size in
 }
 
 // BenchmarkRoutes times every route at two sizes of the state and of the request. It reports the fastest request, because the
-// mean includes the pauses of the throttle.
+// mean includes the pauses of the fair queue.
 func BenchmarkRoutes(b *testing.B) {
 	for _, scale := range []int{1, 10} {
 		f := startProcessFixture(b)

@@ -11,6 +11,7 @@ package api
 
 import (
 	"context"
+	"encoding/hex"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -62,11 +63,14 @@ type Config struct {
 
 type server struct {
 	Config
-	throttle           *admission.Throttle
+	// clusterID is derived from the CA, so it is equal on all replicas and after a restore.
+	clusterID          string
+	fairQueue          *admission.FairQueue
 	scheduler          *admission.Scheduler
 	congestion         *admission.CongestionGate
 	writeLimiter       admission.RateLimiter
 	requestLimiter     admission.RateLimiter
+	peeringLimiter     admission.RateLimiter
 	refusalLimiter     admission.RateLimiter
 	floodingMemory     *admission.MemoryPool
 	bodyPacer          *rate.Limiter
@@ -88,7 +92,9 @@ type server struct {
 func NewHandler(config Config) http.Handler {
 	s := &server{
 		Config:             config,
-		throttle:           config.Replica.Throttle(),
+		clusterID:          hex.EncodeToString(config.Authority.DeriveClusterSecret("public cluster id")[:16]),
+		peeringLimiter:     admission.RateLimiter{BurstSeconds: peeringRequestBurst / peeringRequestRate},
+		fairQueue:          config.Replica.FairQueue(),
 		congestion:         &admission.CongestionGate{IsCongested: config.Replica.IsCongested},
 		scheduler:          admission.NewScheduler(schedulerConfig),
 		operatorMemory:     admission.NewMemoryPoolWithReserve(operatorMemorySize, 0, operatorReserveSize),
@@ -101,9 +107,8 @@ func NewHandler(config Config) http.Handler {
 		waitUntilApplied: config.Replica.Consensus().WaitCurrent,
 	}
 	config.Replica.Transport().HandleCall(transport.KindStatus, s.answerStatusCall)
-	s.shareFloodingTenants()
 	metrics := newMetrics(config.Registerer, s.scheduler)
-	config.Registerer.MustRegister(usageCollector{s.throttle})
+	config.Registerer.MustRegister(usageCollector{s.fairQueue})
 	routes := s.listRoutes()
 	mux := http.NewServeMux()
 	methodsByPath := map[string][]string{}

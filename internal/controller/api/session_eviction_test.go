@@ -19,7 +19,7 @@ func TestNewSessionsDoNotEndASessionDuringItsRetry(t *testing.T) {
 
 func testNewSessionsDoNotEndASessionDuringItsRetry(t *testing.T) {
 	f := newFixture(t)
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	token := f.tokens[client.RoleTenant]
 	other := f.newProxiedClient(token, false, f.handler.ServeHTTP)
 	for _, isFirstAttemptApplied := range []bool{false, true} {

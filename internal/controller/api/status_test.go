@@ -23,7 +23,7 @@ func TestStatusHasQuorumWhileTheReplicaAppliesABacklog(t *testing.T) {
 
 func testStatusHasQuorumWhileTheReplicaAppliesABacklog(t *testing.T) {
 	f := newFixture(t)
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	node := f.replica.Consensus()
 	testutil.WaitUntil(t, "a status outlasts the backlog", func() bool {
 		responses := make(chan *httptest.ResponseRecorder, 1)
@@ -47,7 +47,7 @@ func TestStatusListsTheReplicasOfItsQuorumRead(t *testing.T) {
 func testStatusListsTheReplicasOfItsQuorumRead(t *testing.T) {
 	f := newFixture(t)
 	second := f.NewClient(f.Token, f.AddReplica("second"))
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	responses := make(chan *httptest.ResponseRecorder, 1)
 	var addErr error
 	f.replica.Consensus().ReadAppliedState(func(_, _ uint64) { // The first replica applies nothing meanwhile.
@@ -72,7 +72,7 @@ func testLaggingReplicaRefusesARevokedOperatorToken(t *testing.T) {
 	f := newFixture(t)
 	f.AddReplica("second")
 	third := f.NewClient(f.Token, f.AddReplica("third"))
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	getStatusCode := func(role, target string) int {
 		return f.callHandler(t.Context(), f.tokens[role], http.MethodGet, target, nil).Code
 	}

@@ -19,7 +19,7 @@ func TestSupersessionEndsAnOpenWait(t *testing.T) {
 
 func testSupersessionEndsAnOpenWait(t *testing.T) {
 	f := newFixture(t)
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	testutil.WaitUntil(t, "the replica is ready", func() bool { return f.replica.CheckReady(t.Context()) == nil })
 	previousVersion := f.replica.Version()
 	body := encodeJSON(t, client.Transaction{Operations: []client.Operation{newRulePut("acme", "discarded", client.ActionAllow)}})

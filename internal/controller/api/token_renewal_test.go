@@ -39,7 +39,7 @@ func testTokenRenewalAfterAReplicaWasAddedIsNoRefusal(t *testing.T) {
 				client.Operation{Type: client.OperationTokenCreate, Token: &token})
 		}
 	}})
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	body := strings.NewReader(encodeJSON(t, f.buildBody("add_replica", "acme")))
 	actual := f.callHandler(t.Context(), secret, http.MethodPost, "/v1/replicas", body)
 	require.Contains(t, actual.Body.String(), "was added")

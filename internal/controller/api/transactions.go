@@ -47,6 +47,9 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 	if dryRun {
 		return s.dryRunCommand(r, command)
 	}
+	if problem := s.checkPeeringRate(r, command.Operations); problem != nil {
+		return result, problem
+	}
 	committed, err := s.commitCommand(r, command)
 	result.Version, result.Replayed = committed.Version, committed.IsReplay
 	if rejection, isRejection := errors.AsType[*intent.Error](err); isRejection && r.isFromTenant() && command.IdempotencyKey != "" {

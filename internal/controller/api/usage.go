@@ -13,8 +13,6 @@ const (
 	maxUsagePageSize = 1000
 	// usageMetricTenantCount bounds the cardinality of the tenant label.
 	usageMetricTenantCount = 10
-	// minUsageMetricShare keeps tenants with negligible usage from creating new series by entering and leaving the list.
-	minUsageMetricShare = 0.001
 )
 
 func (s *server) listUsageRoutes() []route {
@@ -31,7 +29,7 @@ func (s *server) listTenantUsage(r *request) (list client.List[client.TenantUsag
 	if err != nil {
 		return list, err
 	}
-	for _, usage := range s.throttle.ListTopUsage(limit) {
+	for _, usage := range s.fairQueue.ListTopUsage(limit) {
 		list.Items = append(list.Items, client.TenantUsage{
 			Tenant: usage.Tenant, WriteShare: usage.GetWriteShare(), ReadShare: usage.Shares[admission.ClassRead],
 			RefusalsPerSecond: usage.RefusalsPerSecond,
@@ -48,7 +46,7 @@ var (
 )
 
 // usageCollector implements prometheus.Collector.
-type usageCollector struct{ throttle *admission.Throttle }
+type usageCollector struct{ fairQueue *admission.FairQueue }
 
 func (usageCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- workDescription
@@ -56,12 +54,12 @@ func (usageCollector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (c usageCollector) Collect(samples chan<- prometheus.Metric) {
-	usages := c.throttle.ListTopUsage(usageMetricTenantCount)
+	usages := c.fairQueue.ListBusiestUsage(usageMetricTenantCount)
 	for _, class := range []admission.Class{admission.ClassWrite, admission.ClassRead, admission.ClassPreparation} {
 		samples <- prometheus.MustNewConstMetric(workDescription, prometheus.CounterValue,
-			c.throttle.GetTotalCost(class).Seconds(), class.String())
+			c.fairQueue.GetTotalCost(class).Seconds(), class.String())
 		for _, usage := range usages {
-			if usage.Shares[class] < minUsageMetricShare {
+			if usage.Shares[class] < admission.MinBusyShare {
 				continue
 			}
 			// An operator's path can name a tenant in invalid UTF-8, which no label can hold.

@@ -94,7 +94,7 @@ func (w *watch) readLines() (lines []byte, err error) {
 	return lines, err
 }
 
-// readAdmittedEntries begins the work of a step and returns its entries. If the throttle refuses a step of an open
+// readAdmittedEntries begins the work of a step and returns its entries. If the fair queue refuses a step of an open
 // watch, it only checks the token.
 func (w *watch) readAdmittedEntries() (_ []client.HistoryEntry, err error) {
 	cost := costPerHistoryStep

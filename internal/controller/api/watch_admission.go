@@ -10,7 +10,7 @@ import (
 	"norvale.example/fabric/internal/controller/admission"
 )
 
-// watchQueues holds the steps of open watches outside the throttle, except one for each account. The throttle serves an
+// watchQueues holds the steps of open watches outside the fair queue, except one for each account. The fair queue serves an
 // account in order, so its other reads would otherwise wait for a step of every watch. The zero value is ready to use.
 type watchQueues struct {
 	mutex           sync.Mutex
@@ -58,7 +58,7 @@ func (s *server) tryBeginWatchStep(r *request, cost time.Duration) bool {
 		return false
 	}
 	defer queue.Release(1)
-	release, err := s.acquireThrottle(ctx, admission.Request{AccountKey: r.getNoticeAccount()})
+	release, err := s.acquireTicket(ctx, admission.Request{AccountKey: r.getNoticeAccount()})
 	if err != nil {
 		return false
 	}
@@ -67,7 +67,7 @@ func (s *server) tryBeginWatchStep(r *request, cost time.Duration) bool {
 }
 
 func (r *request) getNoticeAccount() admission.AccountKey {
-	return admission.AccountKey{Tenant: r.actor.TenantName, Class: admission.ClassRead, IsForNotices: true}
+	return admission.AccountKey{Tenant: r.actor.TenantName, Class: admission.ClassRead, Origin: admission.OriginNotices}
 }
 
 // finishStep is finishWork, but charges the work that other tenants have caused to the notice account.
@@ -75,7 +75,7 @@ func (w *watch) finishStep(responseSize int) {
 	r := w.request
 	noticeCost := time.Duration(w.noticeShare * float64(r.getUnchargedCost(responseSize)))
 	if noticeCost > 0 && r.isFromTenant() {
-		w.server.throttle.Charge(r.getNoticeAccount(), noticeCost)
+		w.server.fairQueue.AddCharge(admission.Charge{AccountKey: r.getNoticeAccount(), Cost: noticeCost})
 		r.workCost -= noticeCost
 	}
 	w.noticeShare = 0

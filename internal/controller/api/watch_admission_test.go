@@ -18,7 +18,7 @@ import (
 	"norvale.example/fabric/internal/testutil"
 )
 
-// openTenantWatch returns the stream of acme's future entries. It requires restartWithThrottle.
+// openTenantWatch returns the stream of acme's future entries. It requires restartWithFairQueue.
 func (f *fixture) openTenantWatch() *bufio.Scanner {
 	testutil.WaitUntil(f.t, "the replica is ready", func() bool { return f.replica.CheckReady(f.t.Context()) == nil })
 	server := httptest.NewServer(f.handler)
@@ -37,7 +37,7 @@ func (f *fixture) openTenantWatch() *bufio.Scanner {
 	return stream
 }
 
-// commitThroughHandler requires restartWithThrottle.
+// commitThroughHandler requires restartWithFairQueue.
 func (f *fixture) commitThroughHandler(token string, operations ...client.Operation) {
 	body := encodeJSON(f.t, map[string]any{"operations": operations})
 	actual := f.callHandler(f.t.Context(), token, http.MethodPost, "/v1/transactions", strings.NewReader(body))
@@ -61,18 +61,18 @@ func readWatchEntry(t *testing.T, stream *bufio.Scanner) *client.HistoryEntry {
 func TestThrottledWatchContinuesUntilRevocation(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	throttle, account := f.restartWithThrottle(), admission.AccountKey{Tenant: "acme", Class: admission.ClassRead}
+	fairQueue, account := f.restartWithFairQueue(), admission.AccountKey{Tenant: "acme", Class: admission.ClassRead}
 	stream := f.openTenantWatch()
-	throttle.Charge(account, 10*time.Second)
+	fairQueue.AddCharge(admission.Charge{AccountKey: account, Cost: 10 * time.Second})
 	f.commitThroughHandler(f.Token, newRulePut("acme", "delayed", client.ActionAllow))
 	require.Equal(t, "delayed", readWatchEntry(t, stream).Operations[0].Name)
 
-	throttle.Charge(account, 10*time.Second)
+	fairQueue.AddCharge(admission.Charge{AccountKey: account, Cost: 10 * time.Second})
 	f.commitThroughHandler(f.Token,
 		client.Operation{Type: client.OperationTokenDelete, Name: "acme-token"}, newRulePut("acme", "secret", client.ActionAllow))
 	for stream.Scan() {
 		require.NotContains(t, stream.Text(), "secret")
-		throttle.Charge(account, 10*time.Second) // The stream must end without an admitted step.
+		fairQueue.AddCharge(admission.Charge{AccountKey: account, Cost: 10 * time.Second}) // The stream must end without an admitted step.
 	}
 	require.NoError(t, stream.Err())
 }
@@ -81,16 +81,47 @@ func TestWatcherIsNotChargedForForeignPeeringRequests(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	token := f.createToken(client.Token{Name: "globex-token", Role: client.RoleTenant, Tenant: "globex"})
-	throttle := f.restartWithThrottle()
+	fairQueue := f.restartWithFairQueue()
 	stream := f.openTenantWatch()
 	f.commitThroughHandler(token, slices.Repeat([]client.Operation{
 		{Type: client.OperationPeeringRequest, Tenant: "globex", A: "globex/globex-network", B: "acme/acme-network"},
 		{Type: client.OperationPeeringDelete, Tenant: "globex", A: "globex/globex-network", B: "acme/acme-network"},
 	}, 500)...)
 	readWatchEntry(t, stream)
-	isCharged := slices.ContainsFunc(throttle.ListTopUsage(10), func(usage admission.Usage) bool {
+	isCharged := slices.ContainsFunc(fairQueue.ListTopUsage(10), func(usage admission.Usage) bool {
 		return usage.Tenant == "acme" && time.Duration(usage.Shares[admission.ClassRead]*float64(time.Minute)) > 250*time.Microsecond
 	})
 	require.False(t, isCharged)
-	require.Greater(t, throttle.GetTotalCost(admission.ClassRead), 250*time.Microsecond)
+	require.Greater(t, fairQueue.GetTotalCost(admission.ClassRead), 250*time.Microsecond)
+}
+
+func TestPeeringRequestsToOtherTenantsAreLimitedWhateverTheirTarget(t *testing.T) {
+	testutil.Simulate(t, testPeeringRequestsToOtherTenantsAreLimitedWhateverTheirTarget)
+}
+
+func testPeeringRequestsToOtherTenantsAreLimitedWhateverTheirTarget(t *testing.T) {
+	f := newFixture(t)
+	token := f.createToken(client.Token{Name: "globex-token", Role: client.RoleTenant, Tenant: "globex"})
+	newRequests := func(target string, count int) []client.Operation {
+		return slices.Repeat([]client.Operation{
+			{Type: client.OperationPeeringRequest, Tenant: "globex", A: "globex/globex-network", B: target},
+			{Type: client.OperationPeeringDelete, Tenant: "globex", A: "globex/globex-network", B: target},
+		}, count)
+	}
+	sendRequests := func(token, target string, count int) int {
+		return f.send(token, http.MethodPost, "/v1/transactions", encodeJSON(t, client.Transaction{Operations: newRequests(target, count)})).status
+	}
+	acceptedCount := 0
+	for range 20 { // Without the limit, each of the target's watches would send 20,000 notices.
+		if sendRequests(token, "acme/acme-network", 500) == http.StatusOK {
+			acceptedCount++
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.Equal(t, 2, acceptedCount)
+	require.Equal(t, http.StatusTooManyRequests, sendRequests(token, "absent/network", 500))
+	require.Equal(t, []int{429}, f.sendBatch(token, newRequests("acme/acme-network", 500)))
+	require.Equal(t, http.StatusOK, sendRequests(f.Token, "acme/acme-network", 500))
+	time.Sleep(15 * time.Second)
+	require.Equal(t, http.StatusOK, sendRequests(token, "acme/acme-network", 50))
 }

@@ -40,7 +40,7 @@ func TestIdleWatchesLeaveMemoryForOtherRequests(t *testing.T) {
 		f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: name})
 		tokens = append(tokens, f.createToken(client.Token{Name: name, Role: client.RoleTenant, Tenant: name}))
 	}
-	f.restartWithThrottle()
+	f.restartWithFairQueue()
 	testutil.WaitUntil(t, "the replica is ready", func() bool { return f.replica.CheckReady(t.Context()) == nil })
 	countsByStatus, target := map[int]int{}, fmt.Sprint("/v1/watch?after=", f.replica.Version())
 	for range 55 {

@@ -43,24 +43,16 @@ func (s *State) CountResources(tenantName string) int {
 const (
 	estimatePerOperation     Work = 6000
 	estimatePerImpliedRecord Work = 2000
-	estimatePerSegmentByte   Work = 10
 )
 
-// EstimateWork returns the expected work of a transaction, or some value of at least limit.
+// EstimateWork returns the expected work of a transaction, from the descriptors of its operations, or some value of at least limit.
 func (s *State) EstimateWork(actor Actor, operations []apitypes.Operation, limit Work) Work {
-	estimator := s.newCostEstimator(actor)
-	ownWork, impliedWork := Work(len(operations))*estimatePerOperation, Work(0)
-	for index := 0; index < len(operations) && ownWork+impliedWork < limit; index++ {
-		impliedWork += Work(s.CountImpliedRecords(estimator.actor, &operations[index])) * estimatePerImpliedRecord
+	actor, _ = s.resolveActor(actor) // An unknown token has no role, and can read no tenant.
+	work := Work(len(operations)) * estimatePerOperation
+	for index := 0; index < len(operations) && work < limit; index++ {
+		work += Work(s.CountImpliedRecords(actor, &operations[index])) * estimatePerImpliedRecord
 	}
-	if ownWork+impliedWork >= limit {
-		return ownWork + impliedWork
-	}
-	// An upper bound would overstate an ordinary transaction, whose cost the throttle learns from its charge.
-	if bound := estimator.estimateTransaction(operations); bound.exceeds(maxLightCost) {
-		impliedWork = max(impliedWork, Work(bound.recordCount)*estimatePerImpliedRecord+Work(bound.segmentSize)*estimatePerSegmentByte)
-	}
-	return ownWork + impliedWork
+	return work
 }
 
 // IsLargeTransaction reports whether a transaction writes enough to be worth a fork, even if it cannot have one.

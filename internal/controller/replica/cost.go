@@ -29,9 +29,9 @@ const (
 )
 
 // A costMeter charges tenants for the applier's work. Every replica charges every transaction, so a tenant gains
-// nothing by using several replicas. Replica.mutex guards all fields except throttle.
+// nothing by using several replicas. Replica.mutex guards all fields except fairQueue.
 type costMeter struct {
-	throttle admission.Throttle
+	fairQueue admission.FairQueue
 	// chargedWork is the part of state.GetWork() that has been charged.
 	state       *intent.State
 	chargedWork intent.Work
@@ -49,7 +49,7 @@ type commandCharge struct {
 
 // addSegment adds the distribution of a segment's change.
 func (c *commandCharge) addSegment(segment *updatelog.NetworkChange) {
-	if !c.account.IsTrusted {
+	if !c.account.Origin.IsOperator() {
 		c.fanOutCost += time.Duration(segment.GetFanOutSize() / fanOutBytesPerNanosecond)
 	}
 	c.fanOutCost += time.Duration(len(segment.JoinedHostIDs)+len(segment.LeftHostIDs)) * costPerSpanChange
@@ -68,18 +68,29 @@ func (c *commandCharge) addSegment(segment *updatelog.NetworkChange) {
 	}
 }
 
-// isBulkTransaction reports whether the API admits command as a large request on state.
-func isBulkTransaction(state *intent.State, command *intent.Command) bool {
-	const largeWork = intent.Work(admission.LargeCost)
-	// An operator's account never floods, so its mean cost decays quickly and needs no estimate.
-	return state.IsLargeTransaction(command.Actor, command.Operations) ||
-		command.Actor.Role == client.RoleTenant && state.EstimateWork(command.Actor, command.Operations, largeWork+1) > largeWork
+// EstimateTransaction returns the expected cost of operations, and whether they count as a bulk request. The API admits a transaction
+// by these, and every replica repeats the estimate to charge it in the same way.
+func EstimateTransaction(state *intent.State, actor intent.Actor, operations []client.Operation) (estimate time.Duration, isBulk bool) {
+	estimate = time.Duration(state.EstimateWork(actor, operations, intent.Work(admission.MaxEstimate)))
+	return estimate, estimate > admission.LargeCost || state.IsLargeTransaction(actor, operations)
+}
+
+// GetOrigin returns the origin of the accounts that pay for the work of actor.
+func GetOrigin(actor intent.Actor) admission.Origin {
+	switch actor.Role {
+	case client.RoleTenant:
+		return admission.OriginTenant
+	case client.RoleReadOnly:
+		return admission.OriginReadOnly
+	default:
+		return admission.OriginAdministrator
+	}
 }
 
 // measureCommand calls execute, which reports whether it has committed command. It attributes all work on state since the last call
 // to the account of command.
 func (c *costMeter) measureCommand(state *intent.State, command *intent.Command, execute func() (isCommitted bool)) commandCharge {
-	isBulk := isBulkTransaction(state, command)
+	_, isBulk := EstimateTransaction(state, command.Actor, command.Operations)
 	isCommitted := execute()
 	if c.state != state {
 		c.state, c.chargedWork = state, 0
@@ -101,22 +112,23 @@ func (c *costMeter) measureCommand(state *intent.State, command *intent.Command,
 	return charge
 }
 
-// submitCharge needs no lock. It reports whether the throttle paces the transaction, and a tenant's own token has sent it.
+// submitCharge needs no lock. It reports whether the fair queue paces the transaction, and a tenant's own token has sent it.
 func (c *costMeter) submitCharge(charge commandCharge) (isPaced bool) {
 	for _, tenant := range charge.createdTenants {
-		c.throttle.ResetTenant(tenant)
+		c.fairQueue.ResetTenant(tenant)
 	}
 	if charge.account.Tenant == "" {
 		return false
 	}
-	c.throttle.RecordApplierCost(charge.account, charge.applierCost)
-	cost := charge.applierCost + charge.fanOutCost + c.getHostCost(charge.account, charge.hostCount)
-	if charge.isBulk {
-		isPaced = c.throttle.ChargeBulk(charge.account, cost)
-	} else {
-		isPaced = c.throttle.Charge(charge.account, cost)
+	cost := admission.Charge{
+		AccountKey: charge.account, Cost: charge.applierCost + charge.fanOutCost, ApplierCost: charge.applierCost, IsBulk: charge.isBulk,
 	}
-	return isPaced && !charge.account.IsTrusted
+	isFromTenant := charge.account.Origin == admission.OriginTenant
+	if isFromTenant {
+		cost.FloodingCost = cost.Cost + time.Duration(charge.hostCount)*costPerFloodedHost
+		cost.Cost += time.Duration(max(charge.hostCount-freeHostCount, 0)) * costPerHost
+	}
+	return c.fairQueue.AddCharge(cost) && isFromTenant
 }
 
 // resetReplacedTenants does for the installation of a snapshot what submitCharge does for created tenants.
@@ -124,26 +136,18 @@ func (c *costMeter) resetReplacedTenants(previous, next *intent.State) {
 	tenants, _, _ := next.ListTenants(intent.SystemActor, intent.Page{}) // An administrator may list them.
 	for _, tenant := range tenants {
 		if previous.GetTenantByID(tenant.ID) == nil {
-			c.throttle.ResetTenant(tenant.Name)
+			c.fairQueue.ResetTenant(tenant.Name)
 		}
 	}
 }
 
-func (c *costMeter) getHostCost(account admission.AccountKey, hostCount int) time.Duration {
-	if account.IsTrusted {
-		return 0
-	}
-	if c.throttle.IsFlooding(account.Tenant) {
-		return time.Duration(hostCount) * costPerFloodedHost
-	}
-	return time.Duration(max(hostCount-freeHostCount, 0)) * costPerHost
-}
-
 // chargePreparation charges accountName for work on a transaction of actor that ran in parallel with the applier. It needs no lock.
 func (c *costMeter) chargePreparation(actor intent.Actor, accountName string, work intent.Work) {
-	c.throttle.ChargeBulk(newAccountKey(admission.ClassPreparation, actor, accountName), time.Duration(work))
+	c.fairQueue.AddCharge(admission.Charge{
+		AccountKey: newAccountKey(admission.ClassPreparation, actor, accountName), Cost: time.Duration(work), IsBulk: true,
+	})
 }
 
 func newAccountKey(class admission.Class, actor intent.Actor, accountName string) admission.AccountKey {
-	return admission.AccountKey{Tenant: accountName, Class: class, IsTrusted: actor.Role != client.RoleTenant}
+	return admission.AccountKey{Tenant: accountName, Class: class, Origin: GetOrigin(actor)}
 }

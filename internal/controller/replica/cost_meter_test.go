@@ -20,7 +20,7 @@ func TestOnlyExpensiveChangesOfTenantTokensArePaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.False(t, isPaced(admission.AccountKey{Tenant: "alone"}, admission.MaxEstimate))
 		require.False(t, isPaced(admission.AccountKey{Tenant: "light"}, admission.LargeCost))
-		require.False(t, isPaced(admission.AccountKey{Tenant: "heavy", IsTrusted: true}, admission.MaxEstimate))
+		require.False(t, isPaced(admission.AccountKey{Tenant: "heavy", Origin: admission.OriginAdministrator}, admission.MaxEstimate))
 		require.True(t, isPaced(admission.AccountKey{Tenant: "heavy"}, admission.MaxEstimate))
 	})
 }
@@ -41,7 +41,7 @@ func TestScaleOutFitsTheShareOfAnOperator(t *testing.T) {
 	}
 	segment, _ := flowtable.NewEntrySet(1).Apply(ports, nil)
 	join := &updatelog.NetworkChange{Affected: true, SpanSize: 16_000, JoinedHostIDs: []uint64{2}, Previous: segment, Current: segment}
-	operator := admission.AccountKey{Tenant: "largest", IsTrusted: true}
+	operator := admission.AccountKey{Tenant: "largest", Origin: admission.OriginAdministrator}
 	binding, peering := commandCharge{account: operator, fabricHostCount: 30_000}, commandCharge{account: operator, fabricHostCount: 30_000, hasPeering: true}
 	binding.addSegment(join)
 	peering.addSegment(join)

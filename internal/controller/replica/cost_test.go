@@ -26,11 +26,11 @@ func TestBulkLoadDoesNotMakeSmallRequestsLarge(t *testing.T) {
 	// The name of another tenant makes the applier execute the transaction again.
 	command.Operations = append(command.Operations,
 		client.Operation{Type: client.OperationPeeringRequest, Tenant: "blue", A: "blue/main", B: "red/main"})
-	r.Throttle().MarkFlooding("blue")
+	r.FairQueue().MarkFlooding("blue")
 	_, err := retryUntilAvailable(t, func() (uint64, error) { return r.Commit(t.Context(), command) })
 	require.NoError(t, err)
 	for _, class := range []admission.Class{admission.ClassPreparation, admission.ClassWrite} {
-		_, err = r.Throttle().Acquire(t.Context(), admission.Request{
+		_, err = r.FairQueue().Acquire(t.Context(), admission.Request{
 			AccountKey: admission.AccountKey{Tenant: "blue", Class: class}, Estimate: 6 * time.Microsecond, MustNotWait: true,
 		})
 		require.NoError(t, err, class)
@@ -41,15 +41,15 @@ func TestNewTenantDoesNotInheritThrottling(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
-	throttle := c.replicas[0].Throttle()
+	fairQueue := c.replicas[0].FairQueue()
 	for _, tenant := range []string{"blue", "red"} {
-		throttle.Charge(admission.AccountKey{Tenant: tenant, Class: admission.ClassRead}, time.Minute)
-		throttle.MarkFlooding(tenant)
+		fairQueue.AddCharge(admission.Charge{AccountKey: admission.AccountKey{Tenant: tenant, Class: admission.ClassRead}, Cost: time.Minute})
+		fairQueue.MarkFlooding(tenant)
 	}
 	c.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "blue"},
 		client.Operation{Type: client.OperationTenantCreate, Tenant: "blue"})
-	require.False(t, throttle.IsFlooding("blue"))
-	for _, usage := range throttle.ListTopUsage(10) {
+	require.False(t, fairQueue.IsFlooding("blue"))
+	for _, usage := range fairQueue.ListTopUsage(10) {
 		require.Equal(t, usage.Tenant == "red", usage.Shares[admission.ClassRead] > 0, usage.Tenant)
 	}
 }

@@ -63,7 +63,7 @@ func (p *publication) addTransaction(change *intent.Change, charge commandCharge
 		p.awaitsOtherHosts = p.awaitsOtherHosts || change.AwaitsOtherHosts
 	}
 	p.uncompiled = append(p.uncompiled, transaction)
-	p.hasUrgentCharge = p.hasUrgentCharge || !charge.account.IsTrusted || charge.applierCost > maxDeferredCost
+	p.hasUrgentCharge = p.hasUrgentCharge || !charge.account.Origin.IsOperator() || charge.applierCost > maxDeferredCost
 }
 
 // publishChanges must be the last call. commitProof is that of the state's version.

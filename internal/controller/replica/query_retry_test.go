@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -40,11 +41,18 @@ func testRetriedTableQueryContinuesTheUpload(t *testing.T) {
 			}
 		}
 	})
+	getTable := func(ctx context.Context, key string) (client.HostTable, error) {
+		return diagnostics.JoinQuery(ctx, c.replicas[0].Client, key, func(ctx context.Context) (client.HostTable, error) {
+			return c.replicas[0].GetHostTable(ctx, "h2")
+		})
+	}
 	testutil.WaitUntil(t, "the switch receives a query", func() bool {
-		_, _ = c.replicas[0].GetHostTable(ctx, "h2") // A proxy's timeout discards the result.
+		_, _ = getTable(ctx, "first") // A proxy's timeout discards the result.
 		return ctx.Err() != nil
 	})
-	_, err := retryUntilAvailable(t, func() (client.HostTable, error) { return c.replicas[0].GetHostTable(t.Context(), "h2") })
-	require.NoError(t, err)
-	testutil.ExpectKnownBug(t, "slow-request-fails-behind-proxy", uploadCount.Load() == 1)
+	for index, key := range []string{"first", "second"} { // Another query must not get a table that precedes it.
+		_, err := getTable(t.Context(), key)
+		require.NoError(t, err)
+		require.EqualValues(t, 1+index, uploadCount.Load())
+	}
 }

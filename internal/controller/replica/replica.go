@@ -181,8 +181,8 @@ func (r *Replica) Run(ctx context.Context) error {
 // Consensus returns the Raft node, for membership and status.
 func (r *Replica) Consensus() *consensus.Node { return r.node }
 
-// Throttle returns the accounts to which the applier charges its work.
-func (r *Replica) Throttle() *admission.Throttle { return &r.costs.throttle }
+// FairQueue returns the accounts to which the applier charges its work.
+func (r *Replica) FairQueue() *admission.FairQueue { return &r.costs.fairQueue }
 
 // IsCongested reports whether a network changes faster than this replica can send the changes to its switches.
 func (r *Replica) IsCongested(networkID uint64) bool { return r.reconciler.IsCongested(networkID) }

@@ -45,7 +45,7 @@ const (
 	KindProbe
 	KindProbeEcho
 	KindPreparation
-	KindFloodingTenants
+	_ // Release 0.3.0 reports flooding tenants with this kind.
 	probeStream
 	KindLinkReport
 	KindHistory

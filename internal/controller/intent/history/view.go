@@ -88,7 +88,7 @@ func (v View) FindExpiredVersion(selection Selection, after uint64) uint64 {
 		return v.memory.GetExpiredVersion()
 	case stored == nil:
 		return v.memory.GetTenantExpiredVersion(selection.TenantID)
-	case selection.TenantID == 0 || selection.hasFormerTenant:
+	case selection.TenantID == 0 && !selection.followsName || selection.hasFormerTenant:
 		return stored.GetBounds().GetExpiredVersion()
 	}
 	version := max(stored.GetBounds().GetDiscardedVersion(), stored.GetOwnerExpiredVersion(GetTenantOwner(selection.TenantID)))

@@ -17,8 +17,9 @@ import (
 
 // A Client queries the switches of a replica's cluster. It is safe for concurrent use.
 type Client struct {
-	replica *replica.Replica
-	tracker *enforcement.Tracker
+	replica  *replica.Replica
+	tracker  *enforcement.Tracker
+	retained retainedQueries
 }
 
 // NewClient returns a client that compares switches with the state of source.

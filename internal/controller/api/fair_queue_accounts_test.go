@@ -24,7 +24,7 @@ func newOperatorRequest(t *testing.T, role string) *request {
 
 func TestReadOnlyTokensCannotDelayAnAdministratorsRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, dashboard := &server{throttle: new(admission.Throttle)}, newOperatorRequest(t, client.RoleReadOnly)
+		s, dashboard := &server{fairQueue: new(admission.FairQueue)}, newOperatorRequest(t, client.RoleReadOnly)
 		require.NoError(t, s.beginWork(dashboard, time.Second))
 		s.finishWork(dashboard, 0)
 		require.Error(t, s.beginWork(dashboard, time.Second))
@@ -35,12 +35,12 @@ func TestReadOnlyTokensCannotDelayAnAdministratorsRead(t *testing.T) {
 // A Queue has one batch in flight, so its fences and its other tenants wait for as long as that batch does.
 func TestAdministratorsBatchDoesNotAwaitABusyQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &server{throttle: new(admission.Throttle)}
-		work := admission.Request{AccountKey: admission.AccountKey{Tenant: "acme", IsTrusted: true}, Estimate: admission.MaxEstimate}
-		_, err := s.throttle.Acquire(t.Context(), work)
+		s := &server{fairQueue: new(admission.FairQueue)}
+		work := admission.Request{AccountKey: admission.AccountKey{Tenant: "acme", Origin: admission.OriginAdministrator}, Estimate: admission.MaxEstimate}
+		_, err := s.fairQueue.Acquire(t.Context(), work)
 		require.NoError(t, err)
 		startTime := time.Now()
-		_, refusals := s.acquireBatchThrottles(t.Context(), map[string]admission.Request{"acme": work})
+		_, refusals := s.acquireBatchTickets(t.Context(), map[string]admission.Request{"acme": work})
 		require.Len(t, refusals, 1)
 		require.Less(t, time.Since(startTime), 50*time.Millisecond)
 	})
@@ -49,7 +49,7 @@ func TestAdministratorsBatchDoesNotAwaitABusyQueue(t *testing.T) {
 func TestReadWaitsForOneStepOfItsAccountsWatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stepCost = 5 * time.Millisecond
-		s, endTime := &server{throttle: new(admission.Throttle)}, time.Now().Add(10*time.Second)
+		s, endTime := &server{fairQueue: new(admission.FairQueue)}, time.Now().Add(10*time.Second)
 		var watches sync.WaitGroup
 		for range 100 {
 			watches.Go(func() {
