@@ -1,5 +1,5 @@
 // Command state measures three real replicas that hold the state of the lab's region profile, without switches: loading it through the
-// API, the rate of commits, memory, adding a replica under load, and restarting all replicas.
+// API, the rate of commits, memory, adding a replica under load, restarting all replicas, and reads.
 package main
 
 import (
@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"time"
 
 	"norvale.example/fabric/internal/lab/cluster"
@@ -21,6 +22,7 @@ type options struct {
 	programDirectory, profileDirectory string
 	scale                              float64
 	changeDuration                     time.Duration
+	steps                              string
 	queueCount                         int
 }
 
@@ -40,6 +42,7 @@ func main() {
 	flag.Float64Var(&o.scale, "scale", 1, "scale of the region")
 	flag.DurationVar(&o.changeDuration, "changes", 3*time.Minute, "length of the profile; two thirds of its changes are sent at the highest rate")
 	flag.IntVar(&o.queueCount, "queues", 6, "number of client queues")
+	flag.StringVar(&o.steps, "steps", "commit,restart,join", "steps after the load; also reads, which times the lists, and serve, which awaits an interrupt")
 	flag.Parse()
 	if err := runBenchmark(o); err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -69,15 +72,16 @@ func runBenchmark(o options) (err error) {
 	}
 	defer func() { err = errors.Join(err, b.fabric.CheckExits(), b.fabric.Close()) }()
 	loadRegion := func(ctx context.Context) (string, error) { return b.loadTopology(ctx, &generated.Topology) }
-	for _, step := range []struct {
-		name    string
-		measure func(context.Context) (figures string, _ error)
-	}{
-		{"load", loadRegion}, {"commit", b.commitAtHighestRate},
-		{"restart", b.restartReplicas}, {"join", b.addReplicaUnderLoad},
-	} {
-		if err := b.reportStep(ctx, step.name, step.measure); err != nil {
-			return fmt.Errorf("%s: %w", step.name, err)
+	steps := map[string]func(context.Context) (figures string, _ error){
+		"load": loadRegion, "commit": b.commitAtHighestRate, "restart": b.restartReplicas, "join": b.addReplicaUnderLoad,
+		"reads": b.timeReads, "serve": b.serveUntilInterrupted,
+	}
+	for name := range strings.SplitSeq("load,"+o.steps, ",") {
+		if steps[name] == nil {
+			return fmt.Errorf("invalid -steps %q: unknown step %q", o.steps, name)
+		}
+		if err := b.reportStep(ctx, name, steps[name]); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	return nil
