@@ -57,3 +57,20 @@ The first version had a slowest change of 1,256 ms for a paused leader, although
 been redirected twice in the seconds before, and presumably had no standby: a redirect consumed it, and each failed attempt quadrupled the delay.
 Switches were also redirected to replicas that were starting or stopping. A redirect now only moves the standby. The stream follows if that
 replica is current, and the next standby is opened at once. That also removed the special hedge after 60 ms.
+
+## The remaining failovers of 1.3 s
+
+`silent-failure` took 1.3 s in 2 of 36 faults, both times in a run's fourth fault. That suggested a dependence on the previous fault. So its
+faults were replaced by 17 or 18 in 90 s, each lasting 1.5 to 3.5 s, with random gaps of 0.5 to 4 s. With 200 hosts, 160 of them emulated, 5 of 35
+faults then took 0.9 to 1.3 s, and two more 0.55 s. The switches' logs, with `cause=silent_replica`, showed:
+
+| Cause | Fix |
+| --- | --- |
+| A partition of 2 to 4 s ends the standbys to that replica by TCP's user timeout. A failover uses up the standby too. The next one followed after up to 2.25 s. This is inferred from the times, because standbys are not logged. | The least delay is 0.2 s instead of 1.5 s. That delay kept standbys out of a storm's way, which admission now does by serving them last. |
+| A switch was redirected to a replica that had just lost its peers. No peer ever learned of that stream, so none reported its stall. | While a replica is silent, the standbys of hosts without a known stream get the report too. It only makes them ask for a heartbeat. |
+| A follower that had been cut off took its leader's return for a wrong suspicion, and doubled its timeout for 3 s. | That counts only after less than 1 s without a leader. |
+
+The same two schedules then had no `silent_replica` move. Their slowest changes were 630 and 531 ms, at a load average of 90 on 32 cores.
+No timeout of the detection itself changed.
+
+Rejected: a switch without a standby could ask for a heartbeat every 100 ms. All switches are in that state after a cold start, when a replica is slowest.

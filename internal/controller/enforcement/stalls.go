@@ -2,6 +2,7 @@ package enforcement
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -67,6 +68,32 @@ func (t *Tracker) ListStalledHosts(now time.Time) (hostIDs []uint64) {
 		}
 	}
 	return hostIDs
+}
+
+// ListUnreportedHosts returns those of listCandidates that have no known stream, if a replica is silent at now. They may have
+// moved to that replica after its last report.
+func (t *Tracker) ListUnreportedHosts(now time.Time, listCandidates func() []uint64) []uint64 {
+	if !t.hasSilentReplica(now) {
+		return nil
+	}
+	hostIDs := listCandidates()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, table := range t.iterateActiveTables() {
+		hostIDs = slices.DeleteFunc(hostIDs, func(hostID uint64) bool { return table.byHostID[hostID].GetState() == StreamState_APPLYING })
+	}
+	return hostIDs
+}
+
+func (t *Tracker) hasSilentReplica(now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for name, table := range t.iterateActiveTables() {
+		if silence, _ := table.getSilence(now); name != LocalReplica && silence > stallTimeout {
+			return true
+		}
+	}
+	return false
 }
 
 // listSilentHosts returns the hosts of the replicas that send no report, and of those whose reports have no acknowledgment.

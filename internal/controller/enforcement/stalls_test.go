@@ -38,3 +38,20 @@ func TestOverdueHostIsStalledOnlyIfItsReplicaReportsNoAcknowledgment(t *testing.
 		require.Empty(t, b.ListStalledHosts(time.Now()))
 	})
 }
+
+func TestHostWithoutAKnownStreamIsSuspectOnlyWhileAReplicaIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, a, b := startTrackers(t)
+		listCandidates := func() []uint64 { return []uint64{1, 2, 3} }
+		connectHosts(a, 1)
+		connectHosts(b, 3)
+		advanceTime(time.Minute)
+		require.Empty(t, b.ListUnreportedHosts(time.Now(), listCandidates))
+
+		n.setUnreachable("b")
+		connectHosts(a, 2)
+		advanceTime(stallTimeout + keepaliveInterval)
+		require.Equal(t, []uint64{1}, b.ListStalledHosts(time.Now()))
+		require.Equal(t, []uint64{2}, b.ListUnreportedHosts(time.Now(), listCandidates))
+	})
+}

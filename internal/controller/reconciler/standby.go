@@ -2,6 +2,8 @@ package reconciler
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,13 +99,20 @@ func (r *Reconciler) closeStandbys() {
 	}
 }
 
+func (r *Reconciler) listStandbyHosts() []uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Keys(r.standbys))
+}
+
 // reportStalledStreams judges the other replicas as of the last contact with a majority. So a replica that was itself
 // paused or isolated accuses no other. One that lags has nothing better to offer.
 func (r *Reconciler) reportStalledStreams() {
 	if r.hasLagged() {
 		return
 	}
-	hostIDs := r.config.Tracker.ListStalledHosts(r.config.Source.GetQuorumContactTime().Add(-r.getFailoverDelay()))
+	contactTime := r.config.Source.GetQuorumContactTime().Add(-r.getFailoverDelay())
+	hostIDs := append(r.config.Tracker.ListStalledHosts(contactTime), r.config.Tracker.ListUnreportedHosts(contactTime, r.listStandbyHosts)...)
 	var standbys []*session
 	now := time.Now()
 	r.mutex.Lock()

@@ -238,3 +238,14 @@ func TestDeltasOfALaggingReplicaDoNotOutdateTheHelloToACurrentOne(t *testing.T) 
 		require.Len(t, h.hellos, 2)
 	})
 }
+
+func TestSmallFabricReplacesALostStandbyWithinItsShortDelay(t *testing.T) {
+	runWithReplicas(t, true, func(t *testing.T, h *harness) {
+		h.startAgent(t)
+		h.injectMessage(&protocol.ReplicaMessage{ReplicaList: &protocol.ReplicaList{StandbyDelayMilliseconds: 1}})
+		for range 10 {
+			h.requireStandbyAfter(t, 2*minFirstStandbyDelay+4*replicaTick)
+			h.standbys[0].injected = []*protocol.ReplicaMessage{{Disconnect: new(protocol.Disconnect)}}
+		}
+	})
+}

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// A standby is opened about minStandbyDelay after a resync, so that its handshake does not compete with those of other
-	// switches that have no stream yet. The delay doubles with each failure, and is also the timeout of an attempt.
+	// minFirstStandbyDelay bounds the delay that a replica asks for. Until the standby is ready, a failover takes 1.3 s.
+	minFirstStandbyDelay = 200 * time.Millisecond
+	// minStandbyDelay is the timeout of an attempt, and the delay after a failed one. It doubles with each failure.
 	minStandbyDelay = 1500 * time.Millisecond
 	maxStandbyDelay = 30 * time.Second
 	// refusedStandbyDelay follows a refusal. Replicas that have no descriptors for standbys rarely get some soon.
@@ -28,6 +29,8 @@ type standbyState struct {
 	standby        *stream
 	standbyTimer   *time.Timer
 	standbyBackoff backoff.ExponentialBackOff
+	// firstStandbyDelay follows a resync or the loss of a ready standby. It is 0 unless a replica has asked for less than minStandbyDelay.
+	firstStandbyDelay time.Duration
 	// hasRetried is set if the latest failed attempt was followed by another at once.
 	hasRetried bool
 }
@@ -42,13 +45,24 @@ func newStandbyState() standbyState {
 
 func (s *standbyState) scheduleStandby() { s.standbyTimer.Reset(s.standbyBackoff.NextBackOff()) }
 
-// setStandbyDelay takes the delay that a replica of a large fabric asks for, and postpones a standby that is not yet open.
-func (s *replicaSet) setStandbyDelay(delay time.Duration) {
-	delay = min(max(delay, minStandbyDelay), maxStandbyDelay)
-	s.standbyBackoff.InitialInterval = delay
-	if delay > minStandbyDelay && s.standby == nil && s.redirectTarget == nil {
-		s.standbyBackoff.Reset()
+func (s *standbyState) scheduleFirstStandby() {
+	s.standbyBackoff.Reset()
+	if s.firstStandbyDelay == 0 {
 		s.scheduleStandby()
+	} else {
+		s.standbyTimer.Reset(s.firstStandbyDelay/2 + rand.N(s.firstStandbyDelay))
+	}
+}
+
+// setStandbyDelay takes the delay that a replica asks for, which is 0 from release 0.3.0. It reschedules a standby that is not yet open.
+func (s *replicaSet) setStandbyDelay(delay time.Duration) {
+	wasShort, isShort := s.firstStandbyDelay != 0, delay > 0 && delay < minStandbyDelay
+	s.standbyBackoff.InitialInterval, s.firstStandbyDelay = min(max(delay, minStandbyDelay), maxStandbyDelay), 0
+	if isShort {
+		s.firstStandbyDelay = max(delay, minFirstStandbyDelay)
+	}
+	if (delay > minStandbyDelay || isShort && !wasShort) && s.standby == nil && s.redirectTarget == nil {
+		s.scheduleFirstStandby()
 	}
 }
 
@@ -75,6 +89,8 @@ func (s *standbyState) recordStandbyFailure(cause error) {
 		s.standbyTimer.Reset(0)
 	} else if isRefused {
 		s.standbyTimer.Reset(refusedStandbyDelay/2 + rand.N(refusedStandbyDelay))
+	} else if wasReady {
+		s.scheduleFirstStandby()
 	}
 }
 
@@ -86,7 +102,7 @@ func (s *replicaSet) recordResync(current *stream) {
 		s.moveTime = time.Now()
 		s.standbyTimer.Reset(0)
 	} else {
-		s.scheduleStandby()
+		s.scheduleFirstStandby()
 	}
 }
 

@@ -144,6 +144,14 @@ func (s *State) isCommitOverdue(o *Observation) bool {
 	})
 }
 
+// RecordWrongSuspicion lengthens the timeout for silence after a suspected leader has been heard again. A long time without
+// a leader was a partition or a pause, and says nothing about the next silence.
+func (s *State) RecordWrongSuspicion() {
+	if s.leaderlessTicks < int(minPauseDuration/TickInterval) {
+		s.recordStall(SuspicionTicks)
+	}
+}
+
 // GetTimeoutTicks returns the adaptive timeout of a leader.
 func (s *State) GetTimeoutTicks() int { return ResignationTicks << s.doublingCount }
 

@@ -187,3 +187,12 @@ func TestSuspicionTimeoutFollowsRecentStalls(t *testing.T) {
 	d.runTicks(ElectionTicks * stallDecayTicks)
 	requireTimeout(SuspicionTicks, "after the decay")
 }
+
+func TestOnlyABriefWrongSuspicionLengthensTheTimeout(t *testing.T) {
+	for leaderlessTicks, expected := range map[int]int{2: 2 * SuspicionTicks, 40: SuspicionTicks} {
+		d := &driver{Observation: Observation{Time: time.Unix(1, 0)}}
+		d.runTicks(leaderlessTicks)
+		d.RecordWrongSuspicion()
+		require.Equal(t, expected, d.GetSuspicionTicks())
+	}
+}

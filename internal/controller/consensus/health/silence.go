@@ -28,9 +28,6 @@ func (s *silence) RecordContact() {
 // RecordElection keeps the former leader's silence from counting as a stall of the new one.
 func (s *silence) RecordElection() { s.silentTicks = 0 }
 
-// RecordWrongSuspicion lengthens the timeout after a suspected leader has been heard again.
-func (s *silence) RecordWrongSuspicion() { s.recordStall(SuspicionTicks) }
-
 // GetSuspicionTicks returns the current timeout for silence.
 func (s *silence) GetSuspicionTicks() int { return max(SuspicionTicks, 2*s.stallTicks) }
 
