@@ -48,14 +48,13 @@ func (g *gatewayForwarder) handleHostFrame(origin *flowcache.Origin, data []byte
 	if mark.Stage == packet.StageLocated {
 		publicIP = f.header.DestinationIP
 	}
-	mapping, reason := g.mappings.findForTarget(w.state.table, publicIP, mark.BlockPort, origin.SourcePortID), flowtable.DropStaleTunnel
-	if mapping != nil {
-		reason = mapping.checkSender(origin)
-	}
+	mapping := g.mappings.findForTarget(w.state.table, publicIP, mark.BlockPort, origin.SourcePortID)
+	host, reason := mapping.checkSender(origin)
 	if reason != flowtable.DropNone {
 		w.counters.addTableDrop(reason)
 		return
 	}
+	w.datapath.underlay.Monitor.NoteGatewayUser(host)
 	if !w.datapath.hasUnderlayContact.Load() {
 		w.datapath.hasUnderlayContact.Store(true)
 	}

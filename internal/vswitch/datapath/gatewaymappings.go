@@ -76,21 +76,21 @@ func selectLowerMTU(a, b uint16) uint16 {
 	return min(a, b)
 }
 
-// checkSender judges a tunnel packet of the mapping's target.
-func (m *gatewayMapping) checkSender(origin *flowcache.Origin) flowtable.DropReason {
-	if m.outsideID != origin.DestinationPortID || m.portID != origin.SourcePortID {
-		return flowtable.DropStaleTunnel
+// checkSender judges a tunnel packet of the mapping's target, and returns the tunnel address of its host. m may be nil.
+func (m *gatewayMapping) checkSender(origin *flowcache.Origin) (netio.Address, flowtable.DropReason) {
+	if m == nil || m.outsideID != origin.DestinationPortID || m.portID != origin.SourcePortID {
+		return netio.Address{}, flowtable.DropStaleTunnel
 	}
 	for index := range m.hosts[:m.hostCount] {
-		if host := &m.hosts[index]; host.Remote.IP != origin.TunnelSource {
-			continue
-		} else if origin.IsTunnelPortUnprivileged {
-			return host.senderDrops[1]
-		} else {
-			return host.senderDrops[0]
+		switch host := &m.hosts[index]; {
+		case host.Remote.IP != origin.TunnelSource:
+		case origin.IsTunnelPortUnprivileged:
+			return host.Remote, host.senderDrops[1]
+		default:
+			return host.Remote, host.senderDrops[0]
 		}
 	}
-	return flowtable.DropStaleTunnel
+	return netio.Address{}, flowtable.DropStaleTunnel
 }
 
 // A mappingCache is a direct-mapped cache of flowtable.Table.FindMapping. Any change of the table empties it.

@@ -164,6 +164,7 @@ func (m *Manager) runGateway(ctx context.Context) {
 func (m *Manager) watchHealth(ctx context.Context) {
 	var watchdog *watchdogProcess
 	var ranAt, connectedAt time.Time
+	startedAt := time.Now()
 	for ticks := time.Tick(CheckInterval); ; {
 		var err error
 		if watchdog == nil {
@@ -182,6 +183,7 @@ func (m *Manager) watchHealth(ctx context.Context) {
 			watchdog = nil
 		case err != nil:
 			m.setHealth(err)
+		case connectedAt.IsZero() && time.Since(startedAt) < silenceTimeout:
 		case time.Since(ranAt) > silenceTimeout-CheckInterval: // Earlier than the watchdog, whose action an update would undo.
 			m.setHealth(errStalled)
 		case time.Since(connectedAt) > silenceTimeout:

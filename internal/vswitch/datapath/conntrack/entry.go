@@ -1,6 +1,10 @@
 package conntrack
 
-import "norvale.example/fabric/internal/wire/flowtable"
+import (
+	"cmp"
+
+	"norvale.example/fabric/internal/wire/flowtable"
+)
 
 // ageTolerance is the error of a comparison between two hosts' ages, each of which is a difference of whole seconds.
 const ageTolerance = 2
@@ -117,10 +121,7 @@ func (t *Table) Import(entry *Entry, source ImportSource, now Seconds) {
 func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now Seconds) {
 	index, sender := s.find(&entry.Key, hash, now)
 	hasCopy := index != noRecord && s.records[index].isSameConnection(entry, sender)
-	if !hasCopy && entry.ExpiresIn == 0 && entry.IsClosed() {
-		return
-	}
-	if entry.isShared() && !hasCopy && entry.PublicPort == 0 || entry.PublicPort != 0 && !s.releasePublicPortFor(entry, now) {
+	if !hasCopy && entry.ExpiresIn == 0 && entry.IsClosed() || !s.releasePublicPortFor(entry, hasCopy, now) {
 		return
 	}
 	// The initiator's host has a copy of each open connection, or gets one from the initiator's former host.
@@ -159,10 +160,8 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	current.mergeUncertainty(isUnverified, entry.IsUnverified || entry.IsProvisional || mayBeClosed && entry.TCPState >= TCPEstablished)
 	isAdvanced := current.getExpiry() == 0 ||
 		getMergeRank(entry.TCPState, entry.IsReplied) > getMergeRank(current.tcpState, current.flags.has(isReplied))
-	if isAdvanced && entry.PublicPort != 0 {
-		s.setPublicPort(index, entry.PublicPort) // The remote end has answered this one.
-	}
 	if isAdvanced {
+		s.setPublicPort(index, cmp.Or(entry.PublicPort, current.publicPort)) // The remote end has answered the imported one.
 		current.adoptEntry(entry, now)
 	} else if source.HasUnseenPackets && current.isTCP() {
 		current.forgetWindows()

@@ -141,7 +141,10 @@ func (r *record) getReuseRank(now Seconds) Seconds {
 
 // releasePublicPortFor removes the other entry that has the public port of an imported one. It returns false if that one must stay:
 // an open connection outranks a closed one, and otherwise the later one has reused the port.
-func (s *shard) releasePublicPortFor(entry *Entry, now Seconds) bool {
+func (s *shard) releasePublicPortFor(entry *Entry, hasCopy bool, now Seconds) bool {
+	if entry.PublicPort == 0 {
+		return hasCopy || !entry.isShared() // A tombstone has no public port.
+	}
 	index := s.publicPorts[entry.getPublicKey(entry.PublicPort)]
 	if index == noRecord || s.records[index].key == entry.Key {
 		return true

@@ -176,7 +176,7 @@ func (m *Monitor) HandleReply(sourceIP [4]byte, reply packet.Probe, isFromSwitch
 	defer m.unlock()
 	for _, p := range m.peers[sourceIP] {
 		if reply.Status != nil && reply.Status.IsNotification {
-			if isFromSwitch && p.address.Port == reply.ReplyPort && len(p.watches) > 0 {
+			if isFromSwitch && p.address.Port == reply.ReplyPort && (len(p.watches) > 0 || p.isGateway && p.isLiveGateway()) {
 				m.requestCheck(p)
 			}
 		} else if p.checkID != 0 && p.checkID == reply.ID {

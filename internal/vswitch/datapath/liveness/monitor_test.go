@@ -155,6 +155,24 @@ func TestGatewayMustBeServingAndReachableInBothDirections(t *testing.T) {
 	})
 }
 
+func TestGatewayThatStopsServingTellsItsUsers(t *testing.T) {
+	runInNetwork(t, func(t *testing.T, network *testNetwork) {
+		host := network.addSwitch()
+		gateways, addresses := network.addGateways(2, host)
+		host.sendTraffic(gateways[0], true, time.Second)
+		gateways[0].SetServingGateway(false)
+		host.sendTraffic(gateways[0], true, time.Second)
+		require.Equal(t, addresses, host.GetLiveGateways(), "its traffic postpones the check")
+		gateways[0].NoteGatewayUser(host.address)
+		time.Sleep(4 * oneWayDelay)
+		require.Equal(t, addresses[1:], host.GetLiveGateways())
+
+		require.False(t, gateways[0].recordUser(host.address), "within notificationInterval")
+		time.Sleep(withdrawalTime)
+		require.False(t, gateways[0].recordUser(host.address), "after withdrawalTime")
+	})
+}
+
 func TestOnlySilentPeersInUseAreProbed(t *testing.T) {
 	runInNetwork(t, func(t *testing.T, network *testNetwork) {
 		host, other := network.addSwitch(), network.addSwitch()

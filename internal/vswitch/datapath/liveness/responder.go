@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
@@ -20,6 +21,8 @@ const (
 	// A subscriber is notified until it has fetched the new value, at most notificationCount times.
 	notificationCount    = 5
 	notificationInterval = 100 * time.Millisecond
+	// withdrawalTime outlasts the checks that received traffic has postponed.
+	withdrawalTime = maxPostponementFactor * gatewayInterval
 )
 
 type subscription struct {
@@ -35,7 +38,12 @@ type publishedItem struct {
 // responder is the part of a Monitor that answers requests.
 type responder struct {
 	isServingGateway bool
-	published        map[packet.ItemKey]*publishedItem
+	// While isWithdrawing, notifiedUsers has the time of each host's last notification since withdrawnAt.
+	isWithdrawing atomic.Bool
+	notifiedUsers map[netio.Address]time.Duration
+	withdrawnAt   time.Duration
+
+	published map[packet.ItemKey]*publishedItem
 	// changedItems have subscribers to notify. sendNotifications is scheduled while it is not nil.
 	changedItems map[*publishedItem]bool
 	notifiedAt   time.Duration
@@ -51,7 +59,13 @@ type responder struct {
 func (m *Monitor) SetServingGateway(isServing bool) {
 	m.mutex.Lock()
 	defer m.unlock()
+	if isServing {
+		m.notifiedUsers = nil
+	} else if m.isServingGateway {
+		m.notifiedUsers, m.withdrawnAt = make(map[netio.Address]time.Duration), m.readClock()
+	}
 	m.isServingGateway = isServing
+	m.isWithdrawing.Store(m.notifiedUsers != nil)
 }
 
 // PublishValue sets the value with which requests for key are answered, and notifies those who have recently asked.
@@ -97,13 +111,41 @@ func (m *Monitor) setPublishedValue(item *publishedItem, value uint32) {
 func (m *Monitor) sendNotifications() {
 	m.notificationMutex.Lock()
 	defer m.notificationMutex.Unlock()
-	notification := packet.Probe{
+	for address := range m.takeNotifications() {
+		m.sendNotification(address)
+	}
+}
+
+func (m *Monitor) sendNotification(address netio.Address) {
+	m.config.Send(address, packet.Probe{
 		IsReply: true, Length: packet.MinProbeLength, ReplyPort: m.config.TunnelPort,
 		Status: &packet.ProbeStatus{IsNotification: true, ClusterTag: m.config.ClusterTag},
+	})
+}
+
+// NoteGatewayUser takes the host of a packet for the outside. For withdrawalTime after this gateway has stopped serving, the host is
+// told to check at once. Its own schedule would add 0.7 s to the outage, or 10 s while it receives traffic from here.
+func (m *Monitor) NoteGatewayUser(address netio.Address) {
+	if m.isWithdrawing.Load() && m.recordUser(address) {
+		m.sendNotification(address)
 	}
-	for address := range m.takeNotifications() {
-		m.config.Send(address, notification)
+}
+
+// recordUser reports whether a notification of address is due.
+func (m *Monitor) recordUser(address netio.Address) bool {
+	m.mutex.Lock()
+	defer m.unlock()
+	now := m.readClock()
+	if m.isClosed || m.notifiedUsers == nil || now > m.withdrawnAt+withdrawalTime {
+		m.notifiedUsers = nil
+		m.isWithdrawing.Store(false)
+		return false
 	}
+	isDue := now >= m.notifiedUsers[address]+notificationInterval
+	if isDue {
+		m.notifiedUsers[address] = now
+	}
+	return isDue
 }
 
 // takeNotifications returns the subscribers that lack a new value, and schedules the next round if there are any.
