@@ -200,3 +200,29 @@ groups:
           severity: critical
         annotations:
           summary: A restore has disabled {{ $value }} public IPs. Run fabricctl backup restore-status.
+
+      - alert: FabricGatewayNotForwarding
+        expr: fabric_switch_gateway_forwarding == 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: Gateway {{ $labels.instance }} does not forward. Its /readyz?verbose says why.
+
+      - alert: FabricNoGatewayReachable
+        expr: fabric_switch_failed_gateways == fabric_switch_gateways or rate(fabric_switch_dropped_packets_total{reason="no_gateway"}[1m]) > 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: Host {{ $labels.instance }} reaches no gateway that forwards, so its guests lack the outside.
+
+      - alert: FabricGatewayOverloaded
+        expr: >-
+          sum by (instance) (rate(fabric_switch_dropped_packets_total{reason=~"gateway_queue|socket_queue|uplink_full"}[1m])) > 100
+          and on (instance) fabric_switch_gateway_forwarding
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: Gateway {{ $labels.instance }} drops {{ $value | humanize }} packets a second for lack of workers or bandwidth.

@@ -40,7 +40,7 @@ type guest struct {
 
 // TestRequirements lets `make test` say why the other tests are skipped.
 func TestRequirements(t *testing.T) {
-	if err := testbed.CheckRequirements("udhcpc", "ping", "curl", "iperf3", "ethtool", "nft", "setpriv"); err != nil {
+	if err := testbed.CheckRequirements("udhcpc", "ping", "curl", "iperf3", "ethtool", "nft", "setpriv", "bird"); err != nil {
 		t.Skipf("SKIPPED the tests with real traffic: %v", err)
 	}
 }
@@ -57,6 +57,10 @@ func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	bed, err := testbed.New(t.TempDir())
 	require.NoError(t, err)
+	return wrapTestbed(t, bed)
+}
+
+func wrapTestbed(t *testing.T, bed *testbed.Testbed) *fixture {
 	t.Cleanup(func() {
 		require.NoError(t, bed.Close())
 		logFiles, _ := filepath.Glob(filepath.Join(bed.Directory, "*.log"))

@@ -94,7 +94,7 @@ func (s *site) printLogs() {
 		return
 	}
 	for name := range s.machines {
-		for _, log := range []string{"fabric-controller.log", "fabric-switch.log", "root/load.log"} {
+		for _, log := range []string{"fabric-controller.log", "fabric-switch.log", "bird.log", "root/load.log"} {
 			if content, err := os.ReadFile(filepath.Join(s.directory, name, log)); err == nil {
 				s.Logf("%s on %s:\n%s", log, name, content[max(0, len(content)-4000):])
 			}

@@ -25,7 +25,7 @@ var (
 
 // TestRequirements lets `make test` say why the other test is skipped.
 func TestRequirements(t *testing.T) {
-	err := testbed.CheckRequirements("make", "dpkg-deb", "curl", "jq", "ping", "iperf3", "ss")
+	err := testbed.CheckRequirements("make", "dpkg-deb", "curl", "jq", "ping", "iperf3", "ss", "bird", "sysctl")
 	if err == nil {
 		err = newIsolatedCommand("mount -t proc proc /proc; mount -t tmpfs tmpfs /mnt; ip link add type bridge").Run()
 	}
@@ -52,21 +52,40 @@ func buildPackage(t *testing.T, version string) (packagePath string) {
 	return prefix + ".deb"
 }
 
-// followPage runs the command blocks of a page in order. After a section it calls the hook with that heading.
-func (s *site) followPage(name string, hooks map[string]func(output string)) {
+func (s *site) splitPage(name string) []string {
 	page, err := os.ReadFile(filepath.Join(testutil.GetModuleRoot(s), "docs", name))
 	require.NoError(s, err)
-	for section := range strings.SplitSeq(string(page), "\n## ") {
+	return strings.Split(string(page), "\n## ")
+}
+
+// readSections returns the sections of a page by heading.
+func (s *site) readSections(name string) map[string]string {
+	sections := make(map[string]string)
+	for _, section := range s.splitPage(name) {
 		heading, _, _ := strings.Cut(section, "\n")
-		var output strings.Builder
-		for _, block := range commandBlockPattern.FindAllStringSubmatch(section, -1) {
-			for _, machineName := range machineSeparator.Split(block[1], -1) {
-				output.WriteString(s.runScript(machineName, block[2]))
-			}
+		sections[heading] = section
+	}
+	return sections
+}
+
+// followSection runs the command blocks of a section in order.
+func (s *site) followSection(section string) (heading, output string) {
+	heading, _, _ = strings.Cut(section, "\n")
+	for _, block := range commandBlockPattern.FindAllStringSubmatch(section, -1) {
+		for _, machineName := range machineSeparator.Split(block[1], -1) {
+			output += s.runScript(machineName, block[2])
 		}
-		s.Logf("%s\n%s", heading, &output)
+	}
+	s.Logf("%s\n%s", heading, output)
+	return heading, output
+}
+
+// followPage runs the command blocks of a page in order. After a section it calls the hook with that heading.
+func (s *site) followPage(name string, hooks map[string]func(output string)) {
+	for _, section := range s.splitPage(name) {
+		heading, output := s.followSection(section)
 		if hook := hooks[heading]; hook != nil {
-			hook(output.String())
+			hook(output)
 			delete(hooks, heading)
 		}
 	}
@@ -77,6 +96,7 @@ func TestManual(t *testing.T) {
 	TestRequirements(t)
 	packagePath := buildPackage(t, "1.0.0")
 	t.Run("tutorial", func(t *testing.T) { followTutorial(t, packagePath) })
+	t.Run("gateways", func(t *testing.T) { followGateways(t, packagePath) })
 	t.Run("operations", func(t *testing.T) { followOperations(t, packagePath, buildPackage(t, "1.0.1")) })
 }
 

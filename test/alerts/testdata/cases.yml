@@ -295,3 +295,22 @@ tests:
           - {labels: '{alertname="FabricGatewayDisconnected"}', value: 1}
           - {labels: '{alertname="FabricAddressPoolLow"}', value: 1}
           - {labels: '{alertname="FabricPublicIPsDisabled"}', value: 1}
+  - name: gateways fail
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x40}
+      - {series: 'fabric_switch_gateway_forwarding{instance="a"}', values: 0x40}
+      - {series: 'fabric_switch_gateway_forwarding{instance="b"}', values: 1x40}
+      - {series: 'fabric_switch_dropped_packets_total{instance="b", reason="gateway_queue"}', values: 0+1000x40}
+      - {series: 'fabric_switch_dropped_packets_total{instance="c", reason="uplink_full"}', values: 0+1000x40}
+      - {series: 'fabric_switch_gateways{instance="c"}', values: 2x40}
+      - {series: 'fabric_switch_failed_gateways{instance="c"}', values: 1x40}
+      - {series: 'fabric_switch_gateways{instance="d"}', values: 2x40}
+      - {series: 'fabric_switch_failed_gateways{instance="d"}', values: 2x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="FabricGatewayNotForwarding", instance="a"}', value: 1}
+          - {labels: '{alertname="FabricGatewayOverloaded", instance="b"}', value: 1}
+          - {labels: '{alertname="FabricNoGatewayReachable", instance="d"}', value: 1}

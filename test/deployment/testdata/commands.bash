@@ -20,6 +20,11 @@ dpkg() {
 	done < <(find "$machine_root/unpacked" -name share -prune -o -type f -printf '%P\n')
 }
 
+apt-get() {
+	[[ $* == 'install --yes bird2' ]]
+	type bird
+}
+
 scp() {
 	local source path
 	for source in "${@:1:$#-1}"; do
@@ -56,6 +61,7 @@ systemctl() {
 	for unit in "${@:2}"; do
 		case $1:$unit in
 		*:--now) ;;
+		restart:bird) bird -f >>"$machine_root/bird.log" 2>&1 & ;;
 		start:* | enable:*) start_unit "$unit" ;;
 		stop:* | disable:*) stop_unit "$unit" ;;
 		restart:*)

@@ -59,7 +59,7 @@ func (b *Testbed) CreateFabric(ctx context.Context, config FabricConfig) (*Fabri
 		return nil, err
 	}
 	for _, host := range b.Hosts {
-		if err := f.enrollHost(ctx, host); err != nil {
+		if err := f.EnrollHost(ctx, host); err != nil {
 			return nil, err
 		}
 	}
@@ -98,7 +98,8 @@ func (f *Fabric) startController(ctx context.Context) error {
 	return Retry(ctx, func() error { return f.Client.CheckReady(ctx) })
 }
 
-func (f *Fabric) enrollHost(ctx context.Context, host *Host) error {
+// EnrollHost registers host, and saves its credentials.
+func (f *Fabric) EnrollHost(ctx context.Context, host *Host) error {
 	token, err := f.Client.CreateToken(ctx, client.Token{
 		Name: host.Name, Role: client.RoleJoin, Host: host.Name, ExpiresAt: time.Now().Add(time.Hour),
 	})
@@ -117,13 +118,16 @@ func (f *Fabric) enrollHost(ctx context.Context, host *Host) error {
 
 // StartSwitch starts the switch of a host, with the state of its previous process.
 func (f *Fabric) StartSwitch(hostIndex int) (err error) {
-	host := f.testbed.Hosts[hostIndex]
-	f.Switches[hostIndex], err = f.testbed.StartProcess(host.Namespace, host.Name, slices.Concat(f.config.SwitchPrefixes[hostIndex], []string{
+	f.Switches[hostIndex], err = f.startSwitch(f.testbed.Hosts[hostIndex], f.config.SwitchPrefixes[hostIndex], f.config.SwitchArguments)
+	return err
+}
+
+func (f *Fabric) startSwitch(host *Host, prefix, arguments []string) (*process.Process, error) {
+	return f.testbed.StartProcess(host.Namespace, host.Name, slices.Concat(prefix, []string{
 		filepath.Join(f.config.ProgramDirectory, "fabric-switch"), "run", "--tap",
 		"--credentials-directory", f.getPath(host.Name + "-credentials"), "--state-directory", f.getPath(host.Name + "-state"),
 		"--connection-file", f.getPath(host.Name + "-connections"),
-	}, f.config.SwitchArguments)...)
-	return err
+	}, arguments)...)
 }
 
 // Enforce commits operations and waits until every affected switch forwards by them.

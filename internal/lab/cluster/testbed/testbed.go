@@ -52,28 +52,36 @@ func CheckRequirements(programs ...string) error {
 
 // New returns two connected hosts.
 func New(directory string) (*Testbed, error) {
-	b := &Testbed{Directory: directory, launcher: process.NewLauncher(process.Scheduling{})}
+	b := newTestbed(directory)
 	if err := b.createHosts(); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
 	return b, nil
 }
 
-func (b *Testbed) createHosts() error {
+func newTestbed(directory string) *Testbed {
+	return &Testbed{Directory: directory, launcher: process.NewLauncher(process.Scheduling{})}
+}
+
+func (b *Testbed) createHosts() (err error) {
 	for index := range b.Hosts {
-		namespace, err := b.AddNamespace()
-		if err != nil {
+		if b.Hosts[index], err = b.addHost(fmt.Sprintf("host-%d", index), 1+index); err != nil {
 			return err
 		}
-		b.Hosts[index] = &Host{namespace, fmt.Sprintf("host-%d", index), fmt.Sprintf("192.0.2.%d", index+1)}
 	}
-	err := b.Hosts[0].RunScript("ip link add %[1]s type veth peer name %[1]s netns %s", UnderlayDevice, b.Hosts[1].GetPath())
-	for _, host := range b.Hosts {
-		// A new namespace inherits this setting from the machine. Above 0, ARP does not find a tunnel address on another device.
-		err = errors.Join(err, host.RunScript("echo 0 >/proc/sys/net/ipv4/conf/all/arp_ignore"))
-		err = errors.Join(err, host.RunScript("ip address add %s/24 dev %s; ip link set %[2]s up", host.IP, UnderlayDevice))
-	}
-	return err
+	err = b.Hosts[0].RunScript("ip link add %[1]s type veth peer name %[1]s netns %s", UnderlayDevice, b.Hosts[1].GetPath())
+	return errors.Join(err, b.Hosts[0].activateUnderlay(), b.Hosts[1].activateUnderlay())
+}
+
+// addHost takes the last byte of the host's address.
+func (b *Testbed) addHost(name string, number int) (*Host, error) {
+	namespace, err := b.AddNamespace()
+	return &Host{namespace, name, fmt.Sprintf("192.0.2.%d", number)}, err
+}
+
+func (h *Host) activateUnderlay() error {
+	// A new namespace inherits arp_ignore from the machine. Above 0, ARP does not find a tunnel address on another device.
+	return h.RunScript("echo 0 >/proc/sys/net/ipv4/conf/all/arp_ignore; ip address add %s/24 dev %s; ip link set %[2]s up", h.IP, UnderlayDevice)
 }
 
 // AddNamespace returns a namespace that has only a loopback device.
