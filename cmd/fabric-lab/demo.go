@@ -9,7 +9,7 @@ import (
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "Show the five promises on a temporary cluster of 3 replicas and 20 switches",
+		Short: "Show five promises and a public IP on a temporary cluster of 3 replicas and 20 switches",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return demo.Run(command.Context(), command.OutOrStdout())

@@ -70,6 +70,7 @@ func TestDemoPasses(t *testing.T) {
 	output := runLab(t, "demo")
 	require.Contains(t, output, `conflicts_with="allow-db"`)
 	require.Contains(t, output, "lists host-0001 as pending")
+	require.Contains(t, output, "(outside), from 203.0.113.0: ")
 	require.Contains(t, output, "All scenarios passed")
 }
 

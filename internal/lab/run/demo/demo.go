@@ -53,6 +53,7 @@ func Run(ctx context.Context, output io.Writer) (err error) {
 	d.showRevocation()
 	d.showFailStatic()
 	d.showFailover()
+	d.showPublicIP()
 	d.printLine("\nAll scenarios passed in %s. Stopping the cluster.", formatSince(start))
 	return errors.Join(d.err, started.Close())
 }

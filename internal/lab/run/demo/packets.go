@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strconv"
@@ -55,34 +56,39 @@ func (s *sockets) forwardDeliveries(ctx context.Context, connection *synthetic.C
 
 // expectDelivery sends until packetCount packets have arrived, all of them at destination.
 func (d *demo) expectDelivery(source, destination string) {
-	d.testFlow(source, destination, d.ports[destination].ID, func(_, deliveredCount int) bool { return deliveredCount == packetCount })
+	d.testFlow(source, destination, func(delivered synthetic.Datagram) bool { return delivered.PortID == d.ports[destination].ID })
 }
 
 // expectDrop sends packetCount packets to the addresses of destination. None may arrive at any port.
-func (d *demo) expectDrop(source, destination string) {
-	const noPortID = 0
-	d.testFlow(source, destination, noPortID, func(sentCount, _ int) bool { return sentCount == packetCount })
+func (d *demo) expectDrop(source, destination string) { d.testFlow(source, destination, nil) }
+
+func (d *demo) testFlow(source, destination string, isExpected func(synthetic.Datagram) bool) {
+	if sender, receiver := d.ports[source], d.ports[destination]; d.err == nil {
+		description := fmt.Sprintf("%-8s -> %s:%d (%s)", source, receiver.IP, servicePort, destination)
+		d.testDatagram(sender.Host, synthetic.NewUDPDatagram(sender, receiver, clientPort, servicePort, ""), description, isExpected)
+	}
 }
 
-func (d *demo) testFlow(source, destination string, expectedPortID uint64, isFinished func(sentCount, deliveredCount int) bool) {
+// testDatagram repeats sent until packetCount copies have arrived as isExpected requires. If that is nil, none of packetCount may arrive.
+func (d *demo) testDatagram(host string, sent synthetic.Datagram, description string, isExpected func(synthetic.Datagram) bool) {
 	d.sockets.testCount++
-	payload := strconv.Itoa(d.sockets.testCount)
-	sender, receiver := d.ports[source], d.ports[destination]
+	sent.Payload = []byte(strconv.Itoa(d.sockets.testCount))
 	sentCount, deliveredCount := 0, 0
-	for ; d.err == nil && !isFinished(sentCount, deliveredCount); sentCount++ {
-		d.err = d.sockets.connections[sender.Host].Send(synthetic.NewUDPDatagram(sender, receiver, clientPort, servicePort, payload))
+	for ; d.err == nil && deliveredCount < packetCount && (isExpected != nil || sentCount < packetCount); sentCount++ {
+		d.err = d.sockets.connections[host].Send(sent)
 		select {
 		case delivered := <-d.sockets.deliveries:
-			if string(delivered.Payload) != payload {
+			if !bytes.Equal(delivered.Payload, sent.Payload) {
 				continue
 			}
-			if deliveredCount++; delivered.PortID != expectedPortID {
-				d.err = fmt.Errorf("a packet from %s to %s was delivered to port id %d", source, destination, delivered.PortID)
+			if deliveredCount++; isExpected == nil || !isExpected(delivered) {
+				d.err = fmt.Errorf("%s: a packet from %s to %s was delivered to port id %d",
+					description, delivered.SourceIP, delivered.DestinationIP, delivered.PortID)
 			}
 		case <-time.After(packetTimeout):
 		case <-d.ctx.Done():
-			d.err = fmt.Errorf("send from %s to %s: %w", source, destination, context.Cause(d.ctx))
+			d.err = fmt.Errorf("send %s: %w", description, context.Cause(d.ctx))
 		}
 	}
-	d.printLine("   %-8s -> %s:%d (%s): %d packets sent, %d delivered", source, receiver.IP, servicePort, destination, sentCount, deliveredCount)
+	d.printLine("   %s: %d packets sent, %d delivered", description, sentCount, deliveredCount)
 }
