@@ -23,17 +23,25 @@ type cpuAssignment struct {
 	controller       cpuSet
 }
 
-// assignCPUs also moves this process to the controller's CPUs.
-func assignCPUs() (cpuAssignment, error) {
+// listCPUs returns those on which this process may run.
+func listCPUs() (available cpuSet, err error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return cpuAssignment{}, fmt.Errorf("get CPU affinity: %w", err)
+		return nil, fmt.Errorf("get CPU affinity: %w", err)
 	}
-	var available cpuSet
 	for cpu := 0; len(available) < allowed.Count(); cpu++ {
 		if allowed.IsSet(cpu) {
 			available = append(available, cpu)
 		}
+	}
+	return available, nil
+}
+
+// assignCPUs also moves this process to the controller's CPUs.
+func assignCPUs() (cpuAssignment, error) {
+	available, err := listCPUs()
+	if err != nil {
+		return cpuAssignment{}, err
 	}
 	cpus := slices.Repeat(available, 8)
 	assignment := cpuAssignment{controller: cpus[0:2], switches: [2]cpuSet{cpus[2:4], cpus[4:6]}, guests: [2]cpuSet{cpus[6:7], cpus[7:8]}}

@@ -39,6 +39,7 @@ func main() {
 		"segment in software, so that only 1,500-byte packets cross the underlay")
 	command.Flags().IntVar(&o.workerCount, "workers", 1, "forwarding threads of each fabric switch")
 	command.RunE = func(command *cobra.Command, _ []string) error { return runBenchmark(command.Context(), &o) }
+	command.AddCommand(newGatewayCommand())
 	daemon.Main(command)
 }
 

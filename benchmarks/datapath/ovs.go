@@ -51,36 +51,58 @@ func startOVS(_ context.Context, e *environment) (policySystem, error) {
 	return o, errors.Join(o.startHost(0), o.startHost(1), e.setGuestOffloads("off"))
 }
 
-func (o *ovsSystem) startHost(index int) error {
-	e, host, directory := o.env, o.env.Hosts[index], o.getDirectory(index)
+func (o *ovsSystem) startHost(index int) (err error) {
+	e := o.env
 	flows := []string{fmt.Sprintf(ovsPipeline, guestPorts[index].MAC, guestPorts[index].IP, guestPorts[1-index].IP)}
 	for _, rule := range listRules() {
 		flows = append(flows, formatFlow(rule))
 	}
-	database := filepath.Join(directory, "conf.db")
-	if err := errors.Join(
-		os.Mkdir(directory, 0o700),
-		os.WriteFile(filepath.Join(directory, "flows"), []byte(strings.Join(flows, "\n")), 0o600),
-		host.RunScript("ovsdb-tool create %q", database),
-		e.addGuestVeth(index),
-	); err != nil {
+	o.pids[index], err = ovsInstance{e.Testbed, e.Hosts[index]}.start(e.cpus.switches[index], strings.Join(flows, "\n"))
+	if err := errors.Join(err, e.addGuestVeth(index)); err != nil {
 		return err
 	}
-	command := o.wrapCommand(index, "ovsdb-server", database, "--remote=punix:db.sock")
-	if _, err := e.StartProcess(host.Namespace, host.Name, command...); err != nil {
-		return err
-	}
-	if _, err := o.runCommand(index, "ovs-vsctl", "--retry", "--no-wait", "init"); err != nil {
-		return err
-	}
-	command = o.wrapCommand(index, "ovs-vswitchd", "--pidfile", "--disable-system")
-	vswitchd, err := e.StartProcess(host.Namespace, host.Name, e.cpus.switches[index].wrapCommand(command...)...)
-	if err != nil {
-		return err
-	}
-	o.pids[index] = vswitchd.PID
-	_, err = o.runCommand(index, "sh", "-ec", fmt.Sprintf(ovsBridges, testbed.UnderlayDevice, host.IP, e.Hosts[1-index].IP))
+	_, err = o.runCommand(index, "sh", "-ec", fmt.Sprintf(ovsBridges, testbed.UnderlayDevice, e.Hosts[index].IP, e.Hosts[1-index].IP))
 	return err
+}
+
+// An ovsInstance is the private Open vSwitch of one host.
+type ovsInstance struct {
+	testbed *testbed.Testbed
+	host    *testbed.Host
+}
+
+// start returns the process id of ovs-vswitchd. It saves flows as $OVS_RUNDIR/flows.
+func (i ovsInstance) start(cpus cpuSet, flows string) (pid int, err error) {
+	database := filepath.Join(i.getDirectory(), "conf.db")
+	if err := errors.Join(
+		os.Mkdir(i.getDirectory(), 0o700),
+		os.WriteFile(filepath.Join(i.getDirectory(), "flows"), []byte(flows), 0o600),
+		i.host.RunScript("ovsdb-tool create %q", database),
+	); err != nil {
+		return 0, err
+	}
+	if _, err := i.testbed.StartProcess(i.host.Namespace, i.host.Name, i.wrapCommand("ovsdb-server", database, "--remote=punix:db.sock")...); err != nil {
+		return 0, err
+	}
+	if _, err := i.runCommand("ovs-vsctl", "--retry", "--no-wait", "init"); err != nil {
+		return 0, err
+	}
+	vswitchd, err := i.testbed.StartProcess(i.host.Namespace, i.host.Name, cpus.wrapCommand(i.wrapCommand("ovs-vswitchd", "--pidfile", "--disable-system")...)...)
+	if err != nil {
+		return 0, err
+	}
+	return vswitchd.PID, nil
+}
+
+func (i ovsInstance) getDirectory() string { return filepath.Join(i.testbed.Directory, i.host.Name) }
+
+// wrapCommand confines command to the sockets of the instance.
+func (i ovsInstance) wrapCommand(command ...string) []string {
+	return append([]string{"env", "OVS_RUNDIR=" + i.getDirectory()}, command...)
+}
+
+func (i ovsInstance) runCommand(command ...string) (string, error) {
+	return i.host.Run(i.wrapCommand(command...)...)
 }
 
 func formatMatch(rule client.Rule) string {
@@ -98,17 +120,8 @@ func formatFlow(rule client.Rule) string {
 	return formatMatch(rule) + ",actions=resubmit(,2)"
 }
 
-func (o *ovsSystem) getDirectory(index int) string {
-	return filepath.Join(o.env.Directory, o.env.Hosts[index].Name)
-}
-
-// wrapCommand confines command to the sockets of one host's private Open vSwitch instance.
-func (o *ovsSystem) wrapCommand(index int, command ...string) []string {
-	return append([]string{"env", "OVS_RUNDIR=" + o.getDirectory(index)}, command...)
-}
-
 func (o *ovsSystem) runCommand(index int, command ...string) (string, error) {
-	return o.env.Hosts[index].Run(o.wrapCommand(index, command...)...)
+	return ovsInstance{o.env.Testbed, o.env.Hosts[index]}.runCommand(command...)
 }
 
 func (o *ovsSystem) runOnBothHosts(command ...string) error {
