@@ -40,6 +40,8 @@ type Node struct {
 	commitProofGate gate
 	// engineGate opens when the first engine has started.
 	engineGate gate
+	// isServingRelay is set during the transfer of a snapshot to a relay.
+	isServingRelay atomic.Bool
 	// lastRepairTime is that of the last successful repair. Only Run uses it.
 	lastRepairTime time.Time
 

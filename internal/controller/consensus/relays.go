@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,7 +13,7 @@ import (
 )
 
 // A relay is a Raft learner that is never promoted. Raft would treat it like a follower, so that each relay added to the latency of
-// a commit. This file has what differs on the leader. See journal/relays.md.
+// a commit. This file has what differs in replication. See journal/relays.md.
 
 // A relayQueue holds the leader's messages to relays. A worker encodes and writes them without the engine's mutex.
 type relayQueue struct {
@@ -120,6 +121,17 @@ func sumEntrySizes(entries []*raftpb.Entry) (size int) {
 		size += len(entry.Data)
 	}
 	return size
+}
+
+// selectSnapshotSource returns leader, except on a relay. That spares the leader, unless its last fetch has failed or was too old.
+func (e *engine) selectSnapshotSource(leader Member) Member {
+	sources := slices.DeleteFunc(e.latestMembers.ListVoters(), func(voter Member) bool {
+		return !e.checkedPeers[voter.Name] || !e.transport.IsResponsive(voter.Name) || voter.ID == leader.ID && !e.hasFetchFailed
+	})
+	if !e.node.config.IsRelay || len(sources) == 0 {
+		return leader
+	}
+	return sources[rand.N(len(sources))]
 }
 
 // requireEntryWrite is requireWrite for appended entries. No commit waits for a relay's disk, so it writes once per tick.

@@ -91,6 +91,27 @@ func TestLeaderKeepsNoLogForARelayThatFetchesASnapshot(t *testing.T) {
 	})
 }
 
+func TestRelaysFetchSnapshotsFromAFollowerOneAtATime(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		c := startWithRelays(t, 2, 2, Config{SnapshotEntryCount: 20})
+		leaderIndex := c.waitForLeader()
+		leader, follower := c.getReplica(leaderIndex), c.getReplica(1-leaderIndex)
+		c.killReplicas(2, 3)
+		c.commitCommands(0, 100)
+		time.Sleep(time.Second)
+		follower.list.isSnapshotEndless.Store(true)
+		c.startReplica(2)
+		testutil.WaitUntil(t, "the follower sends its snapshot", follower.isServingRelay.Load)
+		require.False(t, leader.isServingRelay.Load())
+
+		c.startReplica(3) // The follower refuses it, so it turns to the leader.
+		testutil.WaitUntil(t, "the second relay is current", func() bool { return c.getReplica(3).WaitCurrent(t.Context()) == nil })
+		require.Less(t, c.getReplica(2).GetStatus().AppliedIndex, c.getReplica(3).GetStatus().AppliedIndex)
+		follower.list.isSnapshotEndless.Store(false)
+		c.waitForConvergence()
+	})
+}
+
 func TestRelayCostsOnePacketPerCommitAndTalksToNoOtherRelay(t *testing.T) {
 	const voterCount, commitCount = 3, 1000
 	countPackets := func(t *testing.T, relayCount int) (toRelay, fromRelay int64) {
@@ -120,7 +141,8 @@ func TestRelayCostsOnePacketPerCommitAndTalksToNoOtherRelay(t *testing.T) {
 		startTime := time.Now()
 		toRelay, fromRelay := countPackets(t, 4)
 		tickCount := int64(time.Since(startTime) / tickInterval)
-		require.Less(t, toRelay, commitCount+4*tickCount)
+		// A tick adds a heartbeat, the answer to a read, an empty append for each of two responses, and may separate an append from its commit.
+		require.Less(t, toRelay, commitCount+5*tickCount)
 		require.Less(t, fromRelay, 5*tickCount)
 	})
 }

@@ -29,10 +29,12 @@ const (
 type snapshotTransfer struct {
 	// isFetchingSnapshot is true during a fetch, and from Raft's acceptance of its result until that is durably installed.
 	isFetchingSnapshot bool
-	// fetchSource is the leader that the last fetch called, and cancelFetch ends that call.
-	fetchSource Member
-	cancelFetch context.CancelFunc
-	// sourceTick is when the last MsgSnap of fetchSource arrived.
+	// fetchSource is the voter that the last fetch called, for a MsgSnap of fetchLeaderID. cancelFetch ends that call.
+	fetchSource    Member
+	fetchLeaderID  uint64
+	hasFetchFailed bool
+	cancelFetch    context.CancelFunc
+	// sourceTick is when the last MsgSnap of fetchLeaderID arrived.
 	sourceTick         uint64
 	canceledFetchCount int
 	// announcedIndex is that of the last MsgSnap. The snapshot is needed until the commit index reaches it.
@@ -50,6 +52,12 @@ func (n *Node) serveSnapshot(_ context.Context, from string, _ []byte, response 
 	e, err := n.getEngine()
 	if err != nil {
 		return err
+	}
+	if caller, _ := n.GetMembership().FindByName(from); caller.Relay {
+		if n.isServingRelay.Swap(true) { // Each transfer takes processors and memory that the commits need.
+			return errors.New("replica is sending its snapshot to another relay")
+		}
+		defer n.isServingRelay.Store(false)
 	}
 	n.applyMutex.Lock()
 	if e.isReplaying() {
@@ -202,8 +210,9 @@ func (e *engine) handleSnapshotMessage(message *raftpb.Message) {
 	case e.fetchedSnapshot != nil:
 		e.offerSnapshot(message)
 	case !e.isFetchingSnapshot:
-		e.startSnapshotFetch(e.routes[message.GetFrom()])
-	case message.GetFrom() == e.fetchSource.ID:
+		e.fetchLeaderID = message.GetFrom()
+		e.startSnapshotFetch(e.selectSnapshotSource(e.routes[e.fetchLeaderID]))
+	case message.GetFrom() == e.fetchLeaderID:
 		e.sourceTick = e.tickCount
 	case e.tickCount > e.sourceTick+fetchGraceTicks<<e.canceledFetchCount:
 		e.cancelFetch() // The former leader may never finish.
@@ -218,7 +227,7 @@ func (e *engine) startSnapshotFetch(source Member) {
 		snapshot, err := e.node.fetchSnapshot(e.ctx, ctx, source.PeerAddress)
 		e.recordFetchResult(snapshot, err)
 		if err != nil {
-			e.logger.Warn("cannot fetch a snapshot from the leader", "error", err)
+			e.logger.Warn("cannot fetch a snapshot", "peer", source.Name, "error", err)
 			_ = sleep(ctx, storageRetryInterval)
 			e.update(func() { e.isFetchingSnapshot = false })
 		}
@@ -229,6 +238,7 @@ func (e *engine) startSnapshotFetch(source Member) {
 func (e *engine) recordFetchResult(snapshot *raftstore.Snapshot, err error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.hasFetchFailed = err != nil || snapshot.Index < e.announcedIndex
 	switch {
 	case err == nil:
 		e.fetchedSnapshot, e.isFetchingSnapshot, e.stagingErr, e.canceledFetchCount = snapshot, false, nil, 0

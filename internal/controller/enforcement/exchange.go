@@ -84,7 +84,7 @@ func (t *Tracker) sendReports(ctx context.Context) {
 func (t *Tracker) ResendState(replicaName string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isRelay(replicaName) {
+	if t.IsRelay(replicaName) {
 		t.incompleteRelays[replicaName] = true
 		return
 	}

@@ -13,7 +13,7 @@ func (t *Tracker) SetForwarding(isForwarding bool) {
 	defer t.mutex.Unlock()
 	if isForwarding && !t.isForwarding {
 		t.unsent.Complete = true
-		for _, name := range t.relayNames {
+		for _, name := range t.listRelays() {
 			t.incompleteRelays[name] = true
 		}
 		t.flushNow()

@@ -3,6 +3,7 @@ package enforcement
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,8 +28,8 @@ func getReportRate(replicaName string, relayNames []string) rate.Limit {
 
 // A relayExchange collects a voter's next report to the relays. Tracker.mutex guards it.
 type relayExchange struct {
-	// relayNames is immutable. It includes this replica, if that is a relay.
-	relayNames  []string
+	// relayNames includes this replica, if that is a relay. Only writers need the mutex.
+	relayNames  atomic.Pointer[[]string]
 	relayReport Report
 	// relayVersions is keyed by host id. It was last sent at relayVersionTime.
 	relayVersions    map[uint64]uint64
@@ -37,38 +38,34 @@ type relayExchange struct {
 	incompleteRelays map[string]bool
 }
 
-// IsRelay takes a name that this package returns.
-func (t *Tracker) IsRelay(replicaName string) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.isRelay(replicaName)
+func (x *relayExchange) listRelays() []string {
+	if names := x.relayNames.Load(); names != nil {
+		return *names
+	}
+	return nil
 }
 
-func (t *Tracker) isRelay(replicaName string) bool {
+// IsRelay takes a name that this package returns.
+func (t *Tracker) IsRelay(replicaName string) bool {
 	if replicaName == LocalReplica {
 		replicaName = t.replicaName
 	}
-	return slices.Contains(t.relayNames, replicaName)
+	return slices.Contains(t.listRelays(), replicaName)
 }
 
-func (t *Tracker) reportsToRelays() bool { return len(t.relayNames) > 0 && !t.isRelay(LocalReplica) }
+func (t *Tracker) reportsToRelays() bool { return len(t.listRelays()) > 0 && !t.IsRelay(LocalReplica) }
 
 func (t *Tracker) setRelays(names []string) {
 	for _, name := range names {
-		if !slices.Contains(t.relayNames, name) {
+		if !slices.Contains(t.listRelays(), name) {
 			t.incompleteRelays[name] = true
 		}
 	}
-	t.relayNames = names
+	t.relayNames.Store(&names)
 }
 
 // broadcastToVoters also reaches the replicas that will vote once they have caught up.
-func (t *Tracker) broadcastToVoters(payload []byte) {
-	t.mutex.Lock()
-	excludedNames := t.relayNames
-	t.mutex.Unlock()
-	t.transport.Broadcast(payload, excludedNames)
-}
+func (t *Tracker) broadcastToVoters(payload []byte) { t.transport.Broadcast(payload, t.listRelays()) }
 
 // collectForRelays takes the changes of a report to the voters.
 func (t *Tracker) collectForRelays(report *Report) {
@@ -113,7 +110,7 @@ func (t *Tracker) takeRelayReports() map[string][]byte {
 		complete = t.encodeBroadcast(report)
 	}
 	payloads := map[string][]byte{}
-	for _, name := range t.relayNames {
+	for _, name := range t.listRelays() {
 		if payloads[name] = changes; t.incompleteRelays[name] {
 			payloads[name] = complete
 		}

@@ -51,7 +51,7 @@ func (t *Tracker) ListLoads(now time.Time) map[string]Load {
 	loads := map[string]Load{}
 	for name, table := range t.iterateActiveTables() {
 		if silence, _ := table.getSilence(now); name == LocalReplica || silence <= stallTimeout {
-			loads[name] = Load{len(table.byHostID), t.isRelay(name), table.Condition}
+			loads[name] = Load{len(table.byHostID), t.IsRelay(name), table.Condition}
 		}
 	}
 	return loads

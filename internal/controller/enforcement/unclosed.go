@@ -68,9 +68,11 @@ func (t *Tracker) findConnectedStream(hostID uint64) *Stream {
 	return nil
 }
 
+// listUnclosedStreams omits, on a relay, the streams that their own replicas report. A restarted voter would get them from every relay.
 func (t *Tracker) listUnclosedStreams() (streams []*Stream, refutations []*Refutation) {
-	for _, h := range t.unclosedStreams {
-		if h.unclosedStream != nil {
+	isRelay := t.IsRelay(LocalReplica)
+	for hostID, h := range t.unclosedStreams {
+		if h.unclosedStream != nil && (!isRelay || h.unclosedStream != t.findConnectedStream(hostID)) {
 			streams = append(streams, h.unclosedStream)
 		}
 		if h.refutation != nil {
