@@ -220,42 +220,45 @@ func (k *recordKind[R]) captureMessages(s *State) iter.Seq[record.Message] {
 	}
 }
 
-// canLoad reports whether a record from a snapshot is new, and the records that it refers to exist.
-func (k *recordKind[R]) canLoad(s *State, loaded *R) bool {
-	if k.isConsistent != nil && !k.isConsistent(s, loaded) {
-		return false
+// countNeighbors sums the lengths of the tables of tenant and network that hold records of the kind. It also returns the number of those
+// tables. Either argument may be nil.
+func (k *recordKind[R]) countNeighbors(tenant *tenantIndex, network *networkIndex) (recordCount, tableCount int) {
+	if k.getTenantTable != nil && tenant != nil {
+		recordCount, tableCount = k.getTenantTable(tenant).Len(), 1
 	}
-	identity := k.identify(s, loaded)
-	network := s.networksByID[identity.networkID]
-	tenant := s.tenantsByID[cmp.Or(network.getTenantID(), identity.tenantID)]
-	switch {
-	case identity.networkID != 0 && network == nil:
-		return false
-	case k.getSharedTable != nil && k.findByID(s, identity.id) != nil:
-		return false
-	case k.getNetworkTable != nil && network != nil && k.findInNetwork(network, identity.id) != nil:
-		return false
-	case k.getTenantTable == nil || k.getSharedTable != nil && identity.tenantID == 0:
-		return true
-	default:
-		return tenant != nil && !k.getTenantTable(tenant).Contains(identity.name)
+	if k.getNetworkTable != nil && network != nil {
+		recordCount, tableCount = recordCount+k.getNetworkTable(network).Len(), tableCount+1
 	}
+	return recordCount, tableCount
 }
 
-// loadRecord adds a record from a snapshot.
-func (k *recordKind[R]) loadRecord(s *State, loaded *R) error {
-	err := k.checkLoadable(s, loaded)
+// loadIntoTenant is replaceInTenant for a record from a snapshot. It fails unless the record is new, and those that it refers to exist.
+// s is unusable after an error.
+func (k *recordKind[R]) loadIntoTenant(s *State, loaded *R, encoded []byte) error {
+	if k.isConsistent == nil || k.isConsistent(s, loaded) {
+		identity := k.identify(s, loaded)
+		network := s.networksByID[identity.networkID]
+		tenant := s.tenantsByID[cmp.Or(network.getTenantID(), identity.tenantID)]
+		needsTenant := k.getTenantTable != nil && (k.getSharedTable == nil || identity.tenantID != 0)
+		isShared := k.getSharedTable != nil && k.findByID(s, identity.id) != nil
+		if !isShared && (identity.networkID == 0 || network != nil) && (!needsTenant || tenant != nil) {
+			previousCount, tableCount := k.countNeighbors(tenant, network)
+			k.replaceInTenant(s, nil, loaded, encoded)
+			if count, _ := k.countNeighbors(tenant, network); count == previousCount+tableCount {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("inconsistent %s %+v", k.name, *loaded)
+}
+
+// loadRecord is loadIntoTenant and replaceShared.
+func (k *recordKind[R]) loadRecord(s *State, loaded *R, encoded []byte) error {
+	err := k.loadIntoTenant(s, loaded, encoded)
 	if err == nil {
-		k.replace(s, nil, loaded)
+		k.replaceShared(s, nil, loaded)
 	}
 	return err
-}
-
-func (k *recordKind[R]) checkLoadable(s *State, loaded *R) error {
-	if !k.canLoad(s, loaded) {
-		return fmt.Errorf("inconsistent %s %+v", k.name, *loaded)
-	}
-	return nil
 }
 
 func (k *recordKind[R]) newSection() snapshotSection {
@@ -276,7 +279,7 @@ func (k *recordKind[R]) newSection() snapshotSection {
 				if err != nil {
 					return err
 				}
-				return k.loadRecord(s, loaded)
+				return k.loadRecord(s, loaded, encoded)
 			}
 		},
 	}

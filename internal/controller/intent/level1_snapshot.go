@@ -140,5 +140,8 @@ func decodeFormat1Section[T any](decoder *format1Decoder, load func(T) error) {
 }
 
 func decodeFormat1Records[F, R any](decoder *format1Decoder, kind *recordKind[R], convert func(*F) *R) {
-	decodeFormat1Section(decoder, func(stored *F) error { return kind.loadRecord(decoder.state, convert(stored)) })
+	decodeFormat1Section(decoder, func(stored *F) error {
+		loaded := convert(stored)
+		return kind.loadRecord(decoder.state, loaded, kind.appendValue(nil, loaded, decoder.state.getMessageBuffers()))
+	})
 }

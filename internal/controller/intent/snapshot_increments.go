@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
@@ -159,6 +161,8 @@ type storedSection struct {
 	blocks, removedBlocks []elementBlock
 	// removalLayers holds the last layer that removes each encoded message.
 	removalLayers map[string]int
+	// removalFilter is a Bloom filter of those. It fits the CPU cache, which the map does not.
+	removalFilter []uint64
 	skippedCount  atomic.Int64
 }
 
@@ -176,18 +180,25 @@ func (s *storedSection) countLiveElements() int {
 // indexRemovals must precede iterateLiveMessages.
 func (s *storedSection) indexRemovals() {
 	s.removalLayers = make(map[string]int, countElements(s.removedBlocks))
+	s.removalFilter = make([]uint64, 1<<bits.Len(uint(countElements(s.removedBlocks)/8)))
 	for _, block := range s.removedBlocks {
 		for message := range block.iterateMessages() {
-			s.removalLayers[string(message)] = block.layer
+			word, mask := s.locateInFilter(message)
+			s.removalLayers[string(message)], *word = block.layer, *word|mask
 		}
 	}
+}
+
+func (s *storedSection) locateInFilter(message []byte) (word *uint64, mask uint64) {
+	hash := xxh3.Hash(message)
+	return &s.removalFilter[hash>>12&uint64(len(s.removalFilter)-1)], 1<<(hash&63) | 1<<(hash>>6&63)
 }
 
 // iterateLiveMessages skips the elements of block that a later layer removes. Calls for different blocks may run concurrently.
 func (s *storedSection) iterateLiveMessages(block elementBlock) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for message := range block.iterateMessages() {
-			if s.removalLayers[string(message)] > block.layer {
+			if word, mask := s.locateInFilter(message); *word&mask == mask && s.removalLayers[string(message)] > block.layer {
 				s.skippedCount.Add(1)
 			} else if !yield(message) {
 				return

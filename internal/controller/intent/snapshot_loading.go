@@ -9,8 +9,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
-	"norvale.example/fabric/internal/controller/intent/record"
-	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
 // A loadPhase tells when a section is loaded. See journal/restart.md.
@@ -137,7 +135,7 @@ func (l snapshotLoader) loadRecords(waitForSpans func() error) error {
 	var portShards, ruleShards []tenantShard
 	var sharding errgroup.Group
 	sharding.Go(func() (err error) {
-		portShards, err = loadShards(l, portKind, record.GetFieldNumber(new(storedpb.Port), "network_id"))
+		portShards, err = loadShards(l, portKind)
 		return err
 	})
 	sharding.Go(func() error {
@@ -160,7 +158,7 @@ func (l snapshotLoader) loadRecords(waitForSpans func() error) error {
 		return nil
 	})
 	indexing.Go(func() (err error) {
-		ruleShards, err = loadShards(l, ruleKind, record.GetFieldNumber(new(storedpb.Rule), "network_id"))
+		ruleShards, err = loadShards(l, ruleKind)
 		return err
 	})
 	if err := indexing.Wait(); err != nil {

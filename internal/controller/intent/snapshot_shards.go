@@ -3,77 +3,78 @@ package intent
 import (
 	"fmt"
 	"maps"
-
-	"google.golang.org/protobuf/encoding/protowire"
+	"slices"
+	"sync"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
-	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/span"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// A shard is a State that shares its tenants and networks with the one that is being loaded, and writes only its own tenants or hosts.
+// A shard is a State that shares its tenants, networks and hosts with the one that is being loaded.
+
 const (
-	// tenantShardCount exceeds the number of processors, because tenants are uneven.
-	tenantShardCount = 32
-	hostShardCount   = 16
+	// A shard loads consecutive blocks, about 1 MB. A snapshot is in the order of tenants, so few shards meet in one.
+	blocksPerShard  = 8
+	tenantLockCount = 4096
+	hostShardCount  = 16
 )
 
 // scrambleID is Fibonacci hashing. The ids of tenants of equal size have a constant stride.
 func scrambleID(id uint64) uint64 { return id * 0x9e3779b97f4a7c15 >> 32 }
 
-// A tenantShard loads the ports and rules of some tenants.
+// A tenantShard loads some of the ports or rules.
 type tenantShard struct {
 	*State
 	locations [hostShardCount][]indexedLocation
 }
 
-// A partition holds the messages of one block, by the shard of their tenant.
-type partition [tenantShardCount][][]byte
-
-// partitionRecords requires that the networks are loaded. A message without a valid network is left to loadRecord.
-func (l snapshotLoader) partitionRecords(section *storedSection, networkField protowire.Number) ([]partition, error) {
-	partitions := make([]partition, len(section.blocks))
-	_ = collection.RunParallel(len(partitions), func(index int) error {
-		var lastNetworkID, shardIndex uint64
-		for message := range section.iterateLiveMessages(section.blocks[index]) {
-			if networkID := record.FindNumber(message, networkField); networkID != lastNetworkID {
-				lastNetworkID, shardIndex = networkID, scrambleID(l.networksByID[networkID].getTenantID())%tenantShardCount
-			}
-			partitions[index][shardIndex] = append(partitions[index][shardIndex], message)
-		}
-		return nil
-	})
-	return partitions, section.checkRemovals()
-}
-
-// loadShards loads the section of kind, whose records are in the network that networkField names.
-func loadShards[R any](l snapshotLoader, kind *recordKind[R], networkField protowire.Number) ([]tenantShard, error) {
-	partitions, err := l.partitionRecords(l.sections[kind.codec.Section], networkField)
-	if err != nil {
-		return nil, err
-	}
-	shards := make([]tenantShard, tenantShardCount)
-	return shards, collection.RunParallel(tenantShardCount, func(shardIndex int) error {
-		shard := &shards[shardIndex]
+// loadShards loads the section of a kind whose records are in networks, and whose indexes retain no record.
+func loadShards[R any](l snapshotLoader, kind *recordKind[R]) ([]tenantShard, error) {
+	section, tenantLocks := l.sections[kind.codec.Section], new([tenantLockCount]sync.Mutex)
+	tasks := slices.Collect(slices.Chunk(section.blocks, blocksPerShard))
+	shards := make([]tenantShard, len(tasks))
+	err := collection.RunParallel(len(tasks), func(index int) error {
+		shard, decode := &shards[index], kind.codec.NewScanner()
 		shard.State = &State{hostsByID: l.hostsByID, tenantsByID: l.tenantsByID, networksByID: l.networksByID}
-		for index := range partitions {
-			for _, message := range partitions[index][shardIndex] {
-				loaded, err := kind.codec.Decode(message)
-				if err == nil {
-					err = kind.checkLoadable(shard.State, loaded)
-				}
-				if err != nil {
-					return fmt.Errorf("section %d: %w", kind.codec.Section, err)
-				}
-				kind.replaceInTenant(shard.State, nil, loaded, message)
-				if port, isPort := any(loaded).(*Port); isPort {
-					shard.addLocations(port)
-				}
+		if kind.entryKind == flowtable.KindPort {
+			shard.reserveLocations(countElements(tasks[index]))
+		}
+		var lastNetworkID uint64
+		held := &tenantLocks[0]
+		held.Lock()
+		defer func() { held.Unlock() }()
+		for message := range collection.FlattenSequence(slices.Values(tasks[index]), section.iterateLiveMessages) {
+			loaded, err := decode(message)
+			if err != nil {
+				return err
+			}
+			if networkID := kind.identify(shard.State, loaded).networkID; networkID != lastNetworkID {
+				held.Unlock()
+				lastNetworkID, held = networkID, &tenantLocks[scrambleID(l.networksByID[networkID].getTenantID())%tenantLockCount]
+				held.Lock()
+			}
+			if err := kind.loadIntoTenant(shard.State, loaded, message); err != nil {
+				return err
+			}
+			if port, isPort := any(loaded).(*Port); isPort {
+				shard.addLocations(port)
 			}
 		}
 		shard.spanLog = shard.takeSpanLog() // It sorts in parallel.
 		return nil
 	})
+	if err != nil {
+		return nil, fmt.Errorf("section %d: %w", kind.codec.Section, err)
+	}
+	return shards, section.checkRemovals()
+}
+
+func (s *tenantShard) reserveLocations(portCount int) {
+	s.spanLog.bindings = make([]span.CountChange, 0, portCount)
+	for index := range s.locations {
+		s.locations[index] = make([]indexedLocation, 0, portCount*5/4/hostShardCount)
+	}
 }
 
 func (s *tenantShard) addLocations(port *Port) {

@@ -21,6 +21,9 @@ type Codec[R any] struct {
 	// Decode returns a record that shares no memory with encoded. It is safe for concurrent use.
 	Decode func(encoded []byte) (*R, error)
 
+	// NewScanner returns a Decode for one goroutine. Its next call may overwrite a result, but not what that refers to.
+	NewScanner func() func(encoded []byte) (*R, error)
+
 	// decodeStored is Decode for bytes that it has accepted before, or that Encode has produced.
 	decodeStored func(encoded []byte) *R
 }
@@ -54,6 +57,19 @@ func newCodec[R, M any, P MessagePointer[M]](encode func(*R, *MessageBuffers) P,
 		Section: findSection(P(new(M))),
 		Encode:  func(record *R, buffers *MessageBuffers) Message { return encode(record, buffers) },
 		Decode:  func(encoded []byte) (*R, error) { return decodeWith(unmarshalStrictly, encoded) },
+		NewScanner: func() func([]byte) (*R, error) {
+			decodeMessage, convert := NewMessageDecoder[M, P](), decode
+			if reused, isReusable := any(new(R)).(interface{ overwrite(P) *R }); isReusable {
+				convert = reused.overwrite
+			}
+			return func(encoded []byte) (*R, error) {
+				message, err := decodeMessage(encoded)
+				if err != nil {
+					return nil, err
+				}
+				return convert(message), nil
+			}
+		},
 		decodeStored: func(encoded []byte) *R {
 			record, err := decodeWith(unmarshal, encoded)
 			if err != nil {

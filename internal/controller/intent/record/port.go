@@ -127,8 +127,10 @@ func encodePort(p *Port, buffers *MessageBuffers) *storedpb.Port {
 	return &buffers.port
 }
 
-func decodePort(m *storedpb.Port) *Port {
-	port := &Port{
+func decodePort(m *storedpb.Port) *Port { return new(Port).overwrite(m) }
+
+func (p *Port) overwrite(m *storedpb.Port) *Port {
+	*p = Port{
 		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId,
 		HostID: m.HostId, MigrationHostID: m.MigrationHostId, PreviousHostID: m.PreviousHostId, MoveCount: m.MoveCount,
 		Addresses: collection.MapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled, Outside: decodeOutsideAccess(m),
@@ -138,7 +140,7 @@ func decodePort(m *storedpb.Port) *Port {
 			NewConnectionsPerSecond: m.MaxNewConnectionsPerSecond, ConcurrentConnections: m.MaxConcurrentConnections,
 		},
 	}
-	copy(port.MAC[:], m.Mac)
-	copy(port.EarlierHostIDs[:], m.EarlierHostIds)
-	return port
+	copy(p.MAC[:], m.Mac)
+	copy(p.EarlierHostIDs[:], m.EarlierHostIds)
+	return p
 }

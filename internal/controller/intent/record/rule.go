@@ -122,22 +122,24 @@ func encodeRule(r *Rule, buffers *MessageBuffers) *storedpb.Rule {
 	return message
 }
 
-func decodeRule(m *storedpb.Rule) *Rule {
-	rule := &Rule{
+func decodeRule(m *storedpb.Rule) *Rule { return new(Rule).overwrite(m) }
+
+func (r *Rule) overwrite(m *storedpb.Rule) *Rule {
+	*r = Rule{
 		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId, RemoteNetworkID: m.RemoteNetworkId,
 		TargetGroup: m.TargetGroup, RemoteGroup: m.RemoteGroup, RemoteCIDR: decodePrefix(m.RemoteCidr),
 		Priority: uint16(m.Priority), Egress: m.Egress, Allow: m.Allow, PortMax: math.MaxUint16,
 		IPVersion: uint8(m.IpVersion), Protocol: uint8(m.Protocol), MovedVersion: m.MovedVersion, PeerCIDR: decodePrefix(m.PeerCidr),
 	}
 	if m.PortRange != nil {
-		rule.PortMin, rule.PortMax = uint16(m.PortRange.Min), uint16(m.PortRange.Max)
-		rule.HasPortMin, rule.HasPortMax = true, true
+		r.PortMin, r.PortMax = uint16(m.PortRange.Min), uint16(m.PortRange.Max)
+		r.HasPortMin, r.HasPortMax = true, true
 	}
 	if m.IcmpType != 0 {
-		rule.ICMP.HasType, rule.ICMP.Type = true, uint8(m.IcmpType-1)
+		r.ICMP.HasType, r.ICMP.Type = true, uint8(m.IcmpType-1)
 	}
 	if m.IcmpCode != 0 {
-		rule.ICMP.HasCode, rule.ICMP.Code = true, uint8(m.IcmpCode-1)
+		r.ICMP.HasCode, r.ICMP.Code = true, uint8(m.IcmpCode-1)
 	}
-	return rule
+	return r
 }
