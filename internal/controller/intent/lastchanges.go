@@ -30,6 +30,7 @@ type lastChanges struct {
 	networks        *btree.BTreeG[networkVersion]
 	deletedNetworks map[uint64]networkVersion // Index of networks, by network id.
 	deletedCounts   map[uint64]int            // Of deletedNetworks, by tenant id.
+	ownerlessCount  int                       // Of deletedNetworks whose tenant does not exist.
 	// departures holds, by host id, the last version that removed a port's location from the host.
 	departures btree.Map[uint64, uint64]
 }
@@ -51,7 +52,7 @@ func (s *State) setNetworkVersion(last networkVersion) {
 	s.changes.networkVersions.RecordAddition(last)
 	if s.networksByID[last.networkID] == nil && last.networkID != flowtable.GatewayTableID {
 		if _, isCounted := s.lastChanges.deletedNetworks[last.networkID]; !isCounted {
-			s.lastChanges.deletedCounts[last.tenantID]++
+			s.countDeletedNetwork(last.tenantID, +1)
 		}
 		s.lastChanges.deletedNetworks[last.networkID] = last
 		s.pruneDeletedNetwork(last.networkID)
@@ -67,9 +68,15 @@ func (s *State) pruneDeletedNetwork(networkID uint64) {
 	delete(s.lastChanges.deletedNetworks, networkID)
 	s.lastChanges.networks.Delete(last)
 	s.changes.networkVersions.RecordRemoval(last)
-	s.lastChanges.deletedCounts[last.tenantID]--
-	if s.lastChanges.deletedCounts[last.tenantID] == 0 {
-		delete(s.lastChanges.deletedCounts, last.tenantID)
+	s.countDeletedNetwork(last.tenantID, -1)
+}
+
+func (s *State) countDeletedNetwork(tenantID uint64, increment int) {
+	if s.lastChanges.deletedCounts[tenantID] += increment; s.lastChanges.deletedCounts[tenantID] == 0 {
+		delete(s.lastChanges.deletedCounts, tenantID)
+	}
+	if s.tenantsByID[tenantID] == nil {
+		s.lastChanges.ownerlessCount += increment
 	}
 }
 
@@ -143,6 +150,9 @@ func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) 
 	scopes := t.buffers.scopes[:0]
 	t.buffers.scope.NetworkIds = t.buffers.scopeNetworkIDs[:0]
 	for index, tenantID := range tenantIDs {
+		if t.tenantsByID[tenantID] == nil {
+			t.lastChanges.ownerlessCount += t.lastChanges.deletedCounts[tenantID]
+		}
 		scope := &t.buffers.scope
 		if index > 0 {
 			scope = new(storedpb.Scope)

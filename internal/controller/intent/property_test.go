@@ -22,6 +22,7 @@ func dumpState(s *State) []any {
 		slices.Collect(collection.ConcatenateSequences(s.spans.CaptureIntervals())), s.CopyDepartures(),
 		len(slices.Collect(s.spans.IterateSpans())), len(slices.Collect(s.spans.IterateSpansWithClosedIntervals())),
 		slices.Collect(s.history.AscendWindow(0)), slices.Collect(s.valueHistory.AscendWindow(0)), s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks, s.lastChanges.deletedCounts,
+		s.lastChanges.ownerlessCount,
 		s.lastChanges.departures.Values(), s.tunnelMTUCounts, maps.Collect(s.reservedIDs.Scan), s.hashChain.GetLastHash(),
 		s.hostsByName, s.recordCounts, s.hostsByAddress, s.tenantsByName.Ordered.Keys(), s.spanLog,
 		s.shared.tokensByName.Values(), s.tokensByHash, len(s.hostsByID), len(s.networksByID),

@@ -136,25 +136,3 @@ func checkPredictedCount[V any](t *transaction, kind kindDescriptor, byName name
 	}
 	return t.checkCount(kind.getName(), previousCount, count, limit)
 }
-
-// deletedNetworkAllowance bounds, together with max_networks, a tenant's deleted networks whose segment a host may still hold.
-// Each takes about 320 bytes, and a fence or a query of the tenant's enforcement visits all of them.
-const deletedNetworkAllowance = 16 << 10
-
-var excessDeletedNetworksKey = readKey{subject: "excess of deleted networks"}
-
-// hasExcessDeletedNetworks can change through a Prune, which does not write the tenant. A fork has the result of its origin.
-func (s *State) hasExcessDeletedNetworks(tenant *Tenant) bool {
-	return observe(s, excessDeletedNetworksKey, func(s *State) bool {
-		return s.lastChanges.deletedCounts[tenant.ID]-deletedNetworkAllowance > cmp.Or(tenant.Quota.MaxNetworks, defaultMaxNetworkCount)
-	})
-}
-
-// checkDeletedNetworks limits the creation of networks, because a deletion revokes access and must stay possible.
-func (t *transaction) checkDeletedNetworks() *Error {
-	if !t.HasLevel(Level3) || !t.actor.IsTenant() || !t.hasExcessDeletedNetworks(t.tenant.Tenant) {
-		return nil
-	}
-	return syntax.NewError(CodeQuotaExceeded, "", "tenant %q has over max_networks + %d deleted networks that a switch may still hold: "+
-		"create the network after their deletions are enforced", t.tenant.Name, deletedNetworkAllowance)
-}

@@ -63,6 +63,9 @@ func (t *transaction) createTenant(operation *apitypes.Operation) *Error {
 	if err := t.checkPreconditions(operation, "tenant", tenant.Name, 0, 0); err != nil {
 		return err
 	}
+	if err := t.checkNetworksOfDeletedTenants(); err != nil {
+		return err
+	}
 	tenantKind.write(t, nil, tenant)
 	t.tenant = t.tenantsByID[tenant.ID]
 	for index := range operation.Networks {
