@@ -17,6 +17,8 @@ const (
 	pingCount = 100
 	// saturationLoad is the load of an event loop or a machine above which its queue, not the hardware's speed, sets the latency.
 	saturationLoad = fullLoad * 8 / 10
+	// saturationLatency shows a queue that no load does, such as that of the network.
+	saturationLatency = 2 * time.Second
 )
 
 // A reply is a member's message with its time of arrival.
@@ -70,7 +72,7 @@ func (r replay) runClient() error {
 		fmt.Printf("%s: count=%d %s\n", name, len(latencies[name]), formatPercentiles(latencies[name]))
 	}
 	sendMessage(message{kind: kindLoad}, members...)
-	return r.printLoad(replies, machineLoad)
+	return r.printLoad(replies, machineLoad > saturationLoad || slices.Max(latencies["acknowledged"]) > saturationLatency)
 }
 
 func printRoundTrip(connection net.Conn) error {
@@ -129,7 +131,7 @@ func (r replay) collectLatencies(origin time.Duration, replies chan reply) (map[
 	return latencies, nil
 }
 
-func (r replay) printLoad(replies chan reply, machineLoad int) error {
+func (r replay) printLoad(replies chan reply, isSaturated bool) error {
 	var deliveryCount, deltaCount, load int
 	for _, change := range r.Changes {
 		deliveryCount += len(change.Hosts)
@@ -144,6 +146,6 @@ func (r replay) printLoad(replies chan reply, machineLoad int) error {
 	seconds := r.Changes[len(r.Changes)-1].At.Seconds()
 	fmt.Printf("hosts=%d emulated=%d deliveries_per_second=%.0f deltas_per_second=%.0f busiest_loop=%d%% saturated=%t\n",
 		r.HostCount, max(r.HostCount-r.realHostCount, 0), float64(deliveryCount)/seconds, float64(deltaCount)/seconds,
-		100*load/fullLoad, max(load, machineLoad) > saturationLoad)
+		100*load/fullLoad, isSaturated || load > saturationLoad)
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"os"
 	"runtime"
 	"slices"
@@ -41,6 +42,7 @@ func main() {
 	flag.IntVar(&o.realHostCount, "real-hosts", 2000, "number of hosts in a replay that have a process and a store; the others are emulated")
 	flag.Func("addresses", "comma-separated addresses of the client, the three voters, the relays and the machines of the hosts (default: all on this machine)",
 		splitInto(&o.addresses))
+	flag.IntVar(&o.window, "window", math.MaxInt, "number of unanswered hosts at which a distributor holds back, and so coalesces, changes of large spans")
 	flag.IntVar(&o.relayCount, "relays", 0, "number of relays, which serve the hosts instead of the voters")
 	flag.IntVar(&o.shardIndex, "shard-index", 0, "index of this machine in -addresses")
 	flag.IntVar(&o.loopCount, "loops", runtime.NumCPU(), "number of event loops of this machine in -addresses")

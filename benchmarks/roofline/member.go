@@ -87,7 +87,7 @@ func (r replay) acceptResponders(server *member) error {
 		return err
 	}
 	for range r.loopCount {
-		s, err := newSender(server, r.Changes)
+		s, err := newSender(server, r.Changes, max(r.window/r.loopCount, 1))
 		if err != nil {
 			return err
 		}

@@ -39,6 +39,7 @@ type replay struct {
 	directory, storeDirectory string
 	addresses                 []string
 	shardIndex                int
+	window                    int // Of each distributor; see sender.
 	relayCount                int
 	realHostCount             int // The hosts from this index on are emulated.
 	loopCount                 int // Of this shard.
@@ -71,7 +72,7 @@ func (r replay) runLocalShards() error {
 		}
 		command := exec.CommandContext(ctx, "/proc/self/exe", "-schedule", schedulePath, "-addresses", strings.Join(r.addresses, ","),
 			"-shard-index", strconv.Itoa(shardIndex), "-directory", r.directory, "-store-directory", r.storeDirectory,
-			"-relays", strconv.Itoa(r.relayCount), "-real-hosts", strconv.Itoa(r.realHostCount), "-loops", strconv.Itoa(loopCount))
+			"-window", strconv.Itoa(r.window), "-relays", strconv.Itoa(r.relayCount), "-real-hosts", strconv.Itoa(r.realHostCount), "-loops", strconv.Itoa(loopCount))
 		command.Stdout, command.Stderr = os.Stdout, os.Stderr
 		group.Go(command.Run)
 	}

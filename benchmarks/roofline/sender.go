@@ -14,6 +14,8 @@ const (
 	// writesPerRound is the most that a change of a small span waits for.
 	writesPerRound = 16
 	wakeupSocket   = 0
+	// firstWindowedQueue holds the spans from 128 hosts on.
+	firstWindowedQueue = 8
 )
 
 // A sender is an event loop of a member. It serves the smallest spans first, and one delta covers all that a host lacks.
@@ -29,6 +31,8 @@ type sender struct {
 	acknowledgments []byte
 
 	deltaCount int
+	// window is the number of unanswered responders at which only changes of small spans are sent.
+	window, unansweredCount int
 
 	publishedCount atomic.Int64
 	// loadRequests makes the loop send its kindLoad message.
@@ -44,17 +48,18 @@ type senderChange struct {
 type responder struct {
 	unacknowledged []int // Changes, in order.
 	sentIndex      int
+	isUnanswered   bool
 	load           int // Of its event loop, at its latest answer.
 }
 
 type queuedDelta struct{ socketIndex, changeIndex int }
 
-func newSender(owner *member, changes []scheduledChange) (*sender, error) {
+func newSender(owner *member, changes []scheduledChange, window int) (*sender, error) {
 	loop, err := newEventLoop()
 	if err != nil {
 		return nil, err
 	}
-	s := &sender{eventLoop: loop, member: owner, changes: make([]senderChange, len(changes)), responders: make([]responder, 1)}
+	s := &sender{eventLoop: loop, window: window, member: owner, changes: make([]senderChange, len(changes)), responders: make([]responder, 1)}
 	s.loadRequests = make(chan chan<- message, 1)
 	for index, change := range changes {
 		s.changes[index].queueIndex = bits.Len(uint(len(change.Hosts)))
@@ -106,9 +111,17 @@ func (s *sender) handleWakeup() error {
 	return err
 }
 
+// listOpenQueues returns the queues that the window does not hold back.
+func (s *sender) listOpenQueues() [][]queuedDelta {
+	if s.unansweredCount >= s.window {
+		return s.queues[:firstWindowedQueue]
+	}
+	return s.queues[:]
+}
+
 func (s *sender) run() error {
 	for {
-		isIdle := !slices.ContainsFunc(s.queues[:], func(queue []queuedDelta) bool { return len(queue) > 0 })
+		isIdle := !slices.ContainsFunc(s.listOpenQueues(), func(queue []queuedDelta) bool { return len(queue) > 0 })
 		if err := s.pollSockets(isIdle, s.handleEvent); err != nil {
 			return err
 		}
@@ -135,12 +148,15 @@ func (s *sender) queueChanges() {
 
 func (s *sender) sendDeltas() error {
 	writeCount := 0
-	for queueIndex := range s.queues {
+	for queueIndex := range s.listOpenQueues() {
 		queue := &s.queues[queueIndex]
 		for ; len(*queue) > 0 && writeCount < writesPerRound; *queue = (*queue)[1:] {
 			delta := (*queue)[0]
 			if r := &s.responders[delta.socketIndex]; r.sentIndex < delta.changeIndex {
 				r.sentIndex = s.queuedCount - 1
+				if !r.isUnanswered {
+					r.isUnanswered, s.unansweredCount = true, s.unansweredCount+1
+				}
 				if err := s.writeMessage(delta.socketIndex, message{kind: kindDelta, index: r.sentIndex}); err != nil {
 					return err
 				}
@@ -162,6 +178,9 @@ func (s *sender) handleEvent(socketIndex int) error {
 	}
 	r := &s.responders[socketIndex]
 	r.load = m.value
+	if m.index == r.sentIndex {
+		r.isUnanswered, s.unansweredCount = false, s.unansweredCount-1
+	}
 	count := 0
 	for ; count < len(r.unacknowledged) && r.unacknowledged[count] <= m.index; count++ {
 		index := r.unacknowledged[count]

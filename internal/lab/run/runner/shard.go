@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -148,6 +149,9 @@ func (r *run) agreeOnOrigin(ctx context.Context) (err error) {
 // followIdentities waits for the identities of the topology's ports, and then keeps receiving those
 // of later ports.
 func (r *run) followIdentities(ctx context.Context) error {
+	// Only shard 0 needs the tenants after the planning. The switches need their memory, and that of the planning's garbage.
+	r.workload.Topology.Tenants = nil
+	debug.FreeOSMemory()
 	r.startTask(ctx, func(ctx context.Context) (err error) {
 		for batchIndex := int64(1); err == nil; batchIndex++ {
 			err = changes.ReceiveIdentities(ctx, r.shard.topicLog, r.plan, batchIndex)
