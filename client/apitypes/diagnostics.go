@@ -101,6 +101,7 @@ type TraceResult struct {
 	Verdict         string     `json:"verdict" enum:"deliver,drop,unknown"`
 	Reason          string     `json:"reason,omitzero" doc:"The drop reason, or why the verdict is unknown."`
 	DestinationPort string     `json:"destination_port,omitzero" doc:"tenant/port. Absent if the token cannot read that tenant."`
+	Route           string     `json:"route,omitzero" doc:"The route that takes or drops the packet."`
 	Egress          *TraceRule `json:"egress,omitzero"`
 	Ingress         *TraceRule `json:"ingress,omitzero"`
 }

@@ -70,10 +70,17 @@ type traceRow struct {
 
 var traceTable = table[traceRow]{"TABLE HOST VERSION VERDICT DESTINATION EGRESS INGRESS REASON", func(row traceRow) []any {
 	return []any{
-		row.tableName, row.Host, omitZero(row.Version), row.Verdict, row.DestinationPort,
+		row.tableName, row.Host, omitZero(row.Version), row.Verdict, formatTraceDestination(row.TraceResult),
 		formatTraceRule(row.Egress), formatTraceRule(row.Ingress), row.Reason,
 	}
 }}
+
+func formatTraceDestination(result *client.TraceResult) string {
+	if result.Route == "" {
+		return result.DestinationPort
+	}
+	return strings.TrimSpace(fmt.Sprintf("%s (route %s)", result.DestinationPort, result.Route))
+}
 
 func formatTraceRule(rule *client.TraceRule) string {
 	switch {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -114,9 +115,12 @@ func TestVirtualIPNeedsPermissionOfItsCandidate(t *testing.T) {
 	addAddress := func(g *guest) {
 		require.NoError(t, g.RunScript("ip address add %s/24 dev %s", virtualIP, testbed.GuestDevice))
 	}
+	require.Equal(t, []string{"drop no_owner", "drop no_owner"}, p.traceRequest(virtualIP))
 	// The switch's poll finds an address that its guest has not announced.
 	addAddress(p.primary)
 	p.waitForOwner(p.primary)
+
+	require.Equal(t, []string{"deliver red/primary", "deliver red/primary", "deliver red/primary"}, p.traceRequest(virtualIP))
 
 	// Both guests have the address from here on.
 	addAddress(p.backup)
@@ -139,6 +143,7 @@ func TestVirtualIPNeedsPermissionOfItsCandidate(t *testing.T) {
 	require.NoError(t, p.backup.RunScript("ip address add 192.168.0.1/32 dev lo"))
 	p.putRoute("office", "192.168.0.0/16", client.NextHop{VirtualIP: "web"})
 	require.Equal(t, "backup", p.client.runUntilSuccess(buildCurl("192.168.0.1", "10")...))
+	require.Equal(t, slices.Repeat([]string{"deliver red/backup office"}, 3), p.traceRequest("192.168.0.1"))
 	p.enforceOperations(client.Operation{Type: client.OperationVirtualIPDelete, Tenant: "red", Name: "web"})
 	p.requireDrop(p.client, 0, "no_destination", buildPing("192.168.0.1")...)
 }

@@ -142,3 +142,17 @@ func TestPodsOfTwoNodesKeepTheirAddresses(t *testing.T) {
 	f.requireDrop(peer, 1, "no_destination", buildPing(pods[0].IP)...)
 	f.requireDrop(pods[0], 0, "spoofed_source", buildPing(peer.IP)...)
 }
+
+// traceRequest returns the verdict, port, route and reason of each table for an HTTP request of the port "client".
+func (f *fixture) traceRequest(destinationIP string) (summaries []string) {
+	request := client.TraceRequest{Port: "client", DestinationIP: destinationIP, Protocol: client.ProtocolTCP, DestinationPort: 80}
+	trace, err := f.Client.Trace(f.t.Context(), "red", request)
+	require.NoError(f.t, err)
+	for _, result := range []*client.TraceResult{&trace.Desired, trace.Source, trace.Destination} {
+		if result != nil {
+			fields := strings.Fields(result.Verdict + " " + result.DestinationPort + " " + result.Route + " " + result.Reason)
+			summaries = append(summaries, strings.Join(fields, " "))
+		}
+	}
+	return summaries
+}

@@ -61,7 +61,7 @@ interface Trace { desired: TraceResult; source?: TraceResult; destination?: Trac
 
 interface TraceResult {
   host?: string; version?: number; verdict: string; reason?: string;
-  destination_port?: string; egress?: TraceRule; ingress?: TraceRule;
+  destination_port?: string; route?: string; egress?: TraceRule; ingress?: TraceRule;
 }
 
 interface TraceRule { action: string; rule?: string; priority?: number; hidden?: boolean }

@@ -94,7 +94,7 @@ function createVerdictSection(title, trace) {
     Version: (row) => formatNumber(row.version),
     Verdict: (row) => createBadge(SEVERITY_BY_VERDICT[row.verdict] ?? "warning", row.verdict),
     Reason: (row) => row.reason ?? "",
-    Destination: (row) => row.destination_port ?? "",
+    Destination: (row) => [row.destination_port, row.route && `(route ${row.route})`].filter(Boolean).join(" "),
     Egress: (row) => describeDecision(row.egress),
     Ingress: (row) => describeDecision(row.ingress),
   }));

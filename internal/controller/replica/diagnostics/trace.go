@@ -65,15 +65,23 @@ func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, r
 		sourceIndex, traced.hostID = 1, source.Bindings[1].HostID
 		desired = flowtable.DecideByScan(traced.hostID, &traced.flow, traced.segments...)
 	}
+	isOwnerKnown := true
+	if desired.NextHop == flowtable.NextHopVirtualIP {
+		desired, isOwnerKnown = c.decideForOwner(ctx, &traced)
+	}
 	trace.Desired = c.describeDecision(actor, traced.version, protocol.NewDecision(&desired))
+	if !isOwnerKnown && traced.hiddenPeerID == 0 {
+		trace.Desired.Verdict, trace.Desired.Reason = client.VerdictUnknown, reasonUnreachable
+	}
 
-	if traced.outside.lacksBlock && desired.Drop == flowtable.DropNoDestination && len(traced.segments) == 1 &&
+	if traced.outside.lacksBlock && desired.Drop == flowtable.DropNoDestination && len(traced.segments) == 1 && desired.RouteName == "" &&
 		!traced.outside.networkCIDR.Contains(traced.flow.DestinationIP) {
 		trace.Desired.Reason = client.OutsideBlocksExhausted
 	}
 
 	var queries sync.WaitGroup
-	queries.Go(func() { trace.Source = c.traceInstalled(ctx, actor, traced.hostID, traced.flow) })
+	var isPeerUnreachable bool
+	queries.Go(func() { trace.Source, isPeerUnreachable = c.traceSender(ctx, actor, traced.hostID, traced.flow) })
 	hasDestination := trace.Desired.Ingress != nil
 	if traced.hiddenPeerID != 0 && revealsPeerPort(&trace.Desired) {
 		trace.Desired = c.describeDecision(actor, traced.version, traced.decideWithDenyingPeer())
@@ -104,6 +112,9 @@ func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, r
 		trace.Destination = c.traceInstalled(ctx, actor, hostID, flow)
 	}
 	queries.Wait()
+	if isPeerUnreachable {
+		reportBlockedTunnel(actor, &trace)
+	}
 	if traced.hiddenPeerID != 0 {
 		hidePeerPort(trace.Source)
 		hidePeerPort(trace.Destination)
@@ -162,9 +173,15 @@ func (t *tracedFlow) attachSource(state *intent.State, compiled *compiler.Compil
 }
 
 func (c *Client) traceInstalled(ctx context.Context, actor intent.Actor, hostID uint64, flow flowtable.Flow) *client.TraceResult {
+	result, _ := c.traceSender(ctx, actor, hostID, flow)
+	return result
+}
+
+// traceSender is traceInstalled with the result of the switch's probe of the receiving host.
+func (c *Client) traceSender(ctx context.Context, actor intent.Actor, hostID uint64, flow flowtable.Flow) (_ *client.TraceResult, isPeerUnreachable bool) {
 	result := client.TraceResult{Verdict: client.VerdictUnknown, Reason: reasonUnreachable}
 	if response, err := c.QuerySwitch(ctx, hostID, protocol.NewTraceRequest(&flow)); err == nil && response.Decision != nil {
-		result = c.describeDecision(actor, response.Version, response.Decision)
+		result, isPeerUnreachable = c.describeDecision(actor, response.Version, response.Decision), response.Decision.IsPeerUnreachable
 	}
 	c.replica.ReadLocal(func(state *intent.State) {
 		if host := state.GetHostByID(hostID); host != nil && actor.TenantID == 0 {
@@ -177,11 +194,11 @@ func (c *Client) traceInstalled(ctx context.Context, actor intent.Actor, hostID 
 			result = client.TraceResult{Verdict: client.VerdictUnknown, Reason: reasonUnreachable}
 		}
 	}
-	return &result
+	return &result, isPeerUnreachable
 }
 
 func (c *Client) describeDecision(actor intent.Actor, version uint64, decision *protocol.Decision) client.TraceResult {
-	result := client.TraceResult{Version: version, Verdict: client.VerdictDeliver, Reason: decision.DropReason}
+	result := client.TraceResult{Version: version, Verdict: client.VerdictDeliver, Reason: decision.DropReason, Route: decision.RouteName}
 	if decision.DropReason != "" && decision.DropReason != protocol.ReasonGateway {
 		result.Verdict = client.VerdictDrop
 	}

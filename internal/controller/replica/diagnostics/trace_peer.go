@@ -15,7 +15,7 @@ const reasonNotAcceptedByPeer = "not_accepted_by_peer"
 // revealsPeerPort reports whether result shows the existence or state of a destination that does not accept the packet.
 func revealsPeerPort(result *client.TraceResult) bool {
 	return result.Reason == flowtable.DropNoDestination.String() || result.Reason == flowtable.DropPortDisabled.String() ||
-		result.Ingress != nil && result.Ingress.Action != client.ActionAllow
+		result.Reason == flowtable.DropNoOwner.String() || result.Ingress != nil && result.Ingress.Action != client.ActionAllow
 }
 
 // decideWithDenyingPeer replaces the hidden peer by one port without rules, so the decision depends only on the source's network.
