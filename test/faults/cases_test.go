@@ -63,6 +63,7 @@ func TestFaultCases(t *testing.T) {
 		{"stale-cache", 3, false, queued},
 		{"atomicity", 3, false, queued},
 		{"reuse", 3, false, queued},
+		{"routes", 3, false, queued},
 	} {
 		t.Run(fmt.Sprintf("%s,one_at_a_time=%t", c.profile, c.options.sendsOneAtATime), func(t *testing.T) {
 			t.Parallel()

@@ -47,6 +47,18 @@ var defects = []defect{
 		profile: "reuse", expectedCheck: checker.CheckIsolation,
 	},
 	{
+		name: "any port may send from a routed address", directory: "internal/wire/flowtable", function: "isRoutedSource",
+		code: "return t.isOutsideAddress(source.NetworkID, address)", profile: "routes", expectedCheck: checker.CheckIsolation,
+	},
+	{
+		name: "a routed address has the groups of its next hop", directory: "internal/wire/flowtable", function: "newPolicyEnd",
+		code: "isRouted = false", profile: "routes", expectedCheck: checker.CheckPacketVerdicts,
+	},
+	{
+		name: "any port is a candidate", directory: "internal/wire/flowtable", function: "hasCandidate",
+		code: "return portID != 0 && v.id != 0", profile: "routes", expectedCheck: checker.CheckIsolation,
+	},
+	{
 		name: "no switch is ever pending", directory: "internal/controller/enforcement/pending", function: "isPending", code: "return false",
 		profile: "reuse", expectedCheck: checker.CheckEnforcementStatus,
 	},

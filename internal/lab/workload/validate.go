@@ -134,6 +134,7 @@ func validateChange(event *Event) error {
 		err := checkChoice("type", operation.Type,
 			client.OperationTenantCreate, client.OperationTenantDelete, client.OperationPortCreate, client.OperationPortMove,
 			client.OperationPortRegroup, client.OperationPortDelete, client.OperationRulePut, client.OperationRuleDelete,
+			client.OperationRoutePut, client.OperationRouteDelete, client.OperationVirtualIPPut, client.OperationVirtualIPDelete,
 			client.OperationPeeringCreate, client.OperationPeeringDelete)
 		if err != nil {
 			return err

@@ -25,7 +25,7 @@ func (p *packetChecker) checkDelivery(delivery *history.Delivery) {
 		addViolation(CheckPacketVersions, "that switch cannot have had a version above %d", versions.highest)
 	}
 
-	found, exists := p.findPath(delivery.Version, injection.Flow)
+	found, exists := p.findPath(delivery.Version, injection.Flow, p.log.GetPort(delivery.PortID))
 	if !exists || !p.hasSameTunnelIP(found.sourceHost, int(found.flow.Host)) ||
 		found.destination.ID != delivery.PortID || found.destinationHost != host || found.destination.MAC != delivery.DestinationMAC {
 		addViolation(CheckIsolation, "version %d has no path from that sender to that port and MAC", delivery.Version)

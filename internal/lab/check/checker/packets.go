@@ -142,22 +142,19 @@ type path struct {
 	flow                        *history.Flow
 	source, destination         *model.Port
 	sourceHost, destinationHost int
+	// An end is routed if its address is in the prefix of a route.
+	isSourceRouted, isDestinationRouted bool
 }
 
-// findPath returns the path of a flow at version, ignoring rules and the host that it was injected on.
-// There is none if its source addresses are not the sending port's, or if the destination is not in the
-// same or a peered network.
-func (p *packetChecker) findPath(version uint64, flowIndex uint32) (found path, exists bool) {
+// findPath returns the path of a flow at version, ignoring rules and the host that it was injected on. There is none if the
+// sending port may not use its source addresses, or if no port gets its destination. That of a virtual IP goes to owner, which may be nil.
+func (p *packetChecker) findPath(version uint64, flowIndex uint32, owner *model.Port) (found path, exists bool) {
 	flow, source := &p.Flows[flowIndex], p.sources[flowIndex]
-	state := source.GetState(version)
-	if state == nil || source.MAC != flow.SourceMAC || source.IP != netip.AddrFrom4(flow.SourceIP) {
+	from, to, exists := model.FindEnds(version, source, netip.AddrFrom4(flow.SourceIP), netip.AddrFrom4(flow.DestinationIP), owner)
+	if !exists || source.MAC != flow.SourceMAC {
 		return path{}, false
 	}
-	destination := source.Network.FindDestination(version, netip.AddrFrom4(flow.DestinationIP))
-	if destination == nil {
-		return path{}, false
-	}
-	return path{flow, source, destination, state.Host, destination.GetState(version).Host}, true
+	return path{flow, source, to.Port, source.GetState(version).Host, to.Port.GetState(version).Host, from.IsOutside, to.IsOutside}, true
 }
 
 // isFenced reports whether a receiver at version drops the packets of found. A fenced host still sends.
@@ -166,7 +163,7 @@ func (p *packetChecker) isFenced(version uint64, found path) bool {
 }
 
 func (p *packetChecker) hasPath(version uint64, flowIndex uint32, expected path) bool {
-	actual, _ := p.findPath(version, flowIndex)
+	actual, _ := p.findPath(version, flowIndex, expected.destination)
 	return actual == expected
 }
 
@@ -174,12 +171,21 @@ func (p path) getNetworks() [2]*model.Network {
 	return [2]*model.Network{p.source.Network, p.destination.Network}
 }
 
+func (p path) getEnds() (source, destination model.End) {
+	return model.End{Port: p.source, IP: netip.AddrFrom4(p.flow.SourceIP), IsOutside: p.isSourceRouted},
+		model.End{Port: p.destination, IP: netip.AddrFrom4(p.flow.DestinationIP), IsOutside: p.isDestinationRouted}
+}
+
 func (p path) isAllowed(version uint64) bool {
-	return model.IsAllowed(version, p.source, p.destination, p.flow.Protocol, p.flow.DestinationPort)
+	source, destination := p.getEnds()
+	return model.Packet{
+		Source: source, Destination: destination, Protocol: p.flow.Protocol, DestinationPort: p.flow.DestinationPort, IsEchoReply: p.flow.IsReply,
+	}.IsAllowed(version)
 }
 
 func (p path) isReverseAllowed(version uint64) bool {
-	return model.IsAllowed(version, p.destination, p.source, p.flow.Protocol, p.flow.SourcePort)
+	source, destination := p.getEnds()
+	return model.Packet{Source: destination, Destination: source, Protocol: p.flow.Protocol, DestinationPort: p.flow.SourcePort}.IsAllowed(version)
 }
 
 func (p path) getReverseKey() connectionKey {

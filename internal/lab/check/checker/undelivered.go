@@ -36,7 +36,7 @@ func (p *packetChecker) classifyLoss(injection history.Injection) packetOutcome 
 	transit := history.Interval{Start: injection.At - p.ClockError, End: injection.At + p.ClockError + p.maxTransit}
 	sender := int(p.Flows[injection.Flow].Host)
 	version := p.hosts[sender].getConfirmedVersion(transit.Start)
-	found, exists := p.findPath(version, injection.Flow)
+	found, exists := p.findPath(version, injection.Flow, nil) // No version promises that a virtual IP has an owner.
 	if !exists || found.sourceHost != sender || found.source == found.destination {
 		return outcomeDenied
 	}

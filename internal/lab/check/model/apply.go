@@ -87,6 +87,8 @@ func (tx *transaction) applyOperation(operation *client.Operation) error {
 		return nil
 	case client.OperationPeeringCreate, client.OperationPeeringDelete:
 		return tx.updatePeering(operation)
+	case client.OperationRoutePut, client.OperationRouteDelete, client.OperationVirtualIPPut, client.OperationVirtualIPDelete:
+		return tx.updateRouting(t, operation)
 	}
 	return errors.New("the model does not support this type")
 }

@@ -23,6 +23,7 @@ type Model struct {
 	tenants     timelineMap[string, *tenant]
 	portsByID   map[uint64]*Port
 
+	routedNetworks   []*Network
 	transactionCount int
 }
 
@@ -44,11 +45,13 @@ type Network struct {
 	Tenant, Name string
 	CIDR         netip.Prefix
 
-	ports     timelineMap[string, *Port]
-	addresses timelineMap[netip.Addr, *Port]
-	rules     timeline[[]*Rule] // By descending priority.
-	peers     timeline[[]*Network]
-	hosts     []hostPorts // Every host that has had a port, by index.
+	ports      timelineMap[string, *Port]
+	addresses  timelineMap[netip.Addr, *Port]
+	rules      timeline[[]*Rule] // By descending priority.
+	peers      timeline[[]*Network]
+	routes     timelineMap[string, *Route]
+	virtualIPs timelineMap[string, *VirtualIP]
+	hosts      []hostPorts // Every host that has had a port, by index.
 	// lossVersions lists, in order, the versions at which the network lost a host or a peer.
 	lossVersions []uint64
 

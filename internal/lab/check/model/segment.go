@@ -14,10 +14,12 @@ import (
 // A Segment is the installed form of one network. The lab builds it both from the model and from a
 // switch's table dump, and compares the summaries. The order of all slices is irrelevant.
 type Segment struct {
-	CIDR      netip.Prefix
-	PeerCIDRs []netip.Prefix
-	Ports     []SegmentPort
-	Rules     []client.Rule // Network, ID and Version are ignored.
+	CIDR       netip.Prefix
+	PeerCIDRs  []netip.Prefix
+	Ports      []SegmentPort
+	Rules      []client.Rule // Network, ID and Version are ignored.
+	VirtualIPs []SegmentVirtualIP
+	Routes     []SegmentRoute
 }
 
 // A SegmentPort is the forwarding entry of one port.
@@ -64,12 +66,13 @@ func (m *Model) buildSegment(version uint64, network *Network, ports []*Port, ru
 	for _, rule := range rules {
 		segment.Rules = append(segment.Rules, rule.Rule)
 	}
+	segment.addRouting(version, network)
 	return segment
 }
 
 // CountEntries returns the number of entries in the segment of n at version.
 func (n *Network) CountEntries(version uint64) int {
-	return 1 + len(n.ListPeers(version)) + len(n.ListPorts(version)) + len(n.ListRules(version))
+	return 1 + len(n.ListPeers(version)) + len(n.ListPorts(version)) + len(n.ListRules(version)) + len(n.ListRoutes(version)) + len(n.ListVirtualIPs(version))
 }
 
 // An entryKey identifies an entry within its segment.
@@ -109,8 +112,10 @@ func (s Segment) hashEntries(yield func(entryKey, uint64)) {
 			continue
 		}
 		numbers := []uint64{encodeBool(m.IsIngress), encodeBool(m.IsAllow), uint64(m.Priority), uint64(m.Protocol), uint64(m.PortMin), uint64(m.PortMax)}
+		numbers = append(numbers, uint64(m.ICMPType), uint64(m.ICMPCode), encodeBool(m.IsInternalOnly))
 		addEntry(key, numbers, m.TargetGroup, m.RemoteGroup, m.RemoteCIDR.String())
 	}
+	s.hashRouting(addEntry)
 }
 
 func encodeBool(value bool) uint64 {
@@ -135,7 +140,7 @@ func (s Segment) CountDifferences(other Segment) (count int) {
 
 // Summarize returns a value that is equal for equal segments.
 func (s Segment) Summarize() history.SegmentSummary {
-	summary := history.SegmentSummary{CIDR: s.CIDR.String(), EntryCount: 1 + len(s.PeerCIDRs) + len(s.Ports) + len(s.Rules)}
+	summary := history.SegmentSummary{CIDR: s.CIDR.String(), EntryCount: 1 + len(s.PeerCIDRs) + len(s.Ports) + len(s.Rules) + len(s.Routes) + len(s.VirtualIPs)}
 	s.hashEntries(func(_ entryKey, hash uint64) { summary.Digest += hash })
 	return summary
 }

@@ -3,8 +3,6 @@ package emulator
 import (
 	"cmp"
 	"net/netip"
-	"strconv"
-	"strings"
 	"sync"
 
 	"norvale.example/fabric/client"
@@ -74,6 +72,11 @@ func summarizeSegment(entries *flowtable.EntrySet, registrations map[Registratio
 			segment.Ports = append(segment.Ports, convertPort(value, registrations))
 		case flowtable.Rule:
 			segment.Rules = append(segment.Rules, convertRule(value))
+		case flowtable.VirtualIP:
+			segment.VirtualIPs = append(segment.VirtualIPs, model.SegmentVirtualIP{ID: value.ID, IP: value.Address, PortIDs: value.PortIDs})
+		case flowtable.Route:
+			segment.Routes = append(segment.Routes,
+				model.SegmentRoute{Name: value.Name, Destination: value.Destination, PortID: value.PortID, VirtualIPID: value.VirtualIPID})
 		}
 	}
 	return segment.Summarize()
@@ -94,7 +97,7 @@ func convertPort(port flowtable.Port, registrations map[Registration]int) model.
 func convertRule(rule flowtable.Rule) client.Rule {
 	converted := client.Rule{
 		Name: rule.Name, Direction: rule.Direction.String(), Priority: int(rule.Priority), Action: rule.Action.String(),
-		TargetGroup: rule.TargetGroup, RemoteGroup: rule.RemoteGroup, Protocol: getProtocolName(rule.Protocol),
+		TargetGroup: rule.TargetGroup, RemoteGroup: rule.RemoteGroup, Protocol: client.FormatProtocol(rule.Protocol),
 	}
 	if rule.RemoteCIDR.IsValid() {
 		converted.RemoteCIDR = rule.RemoteCIDR.String()
@@ -105,15 +108,11 @@ func convertRule(rule flowtable.Rule) client.Rule {
 	if rule.PortMax != 0 {
 		converted.PortMax = new(int(rule.PortMax))
 	}
-	return converted
-}
-
-// getProtocolName returns "" for 0, which matches any protocol.
-func getProtocolName(protocol uint8) string {
-	for name, number := range model.ProtocolNumbers {
-		if number == protocol && protocol != 0 {
-			return name
-		}
+	if rule.ICMP.HasType {
+		converted.ICMPType = new(int(rule.ICMP.Type))
 	}
-	return strings.TrimPrefix(strconv.Itoa(int(protocol)), "0")
+	if rule.ICMP.HasCode {
+		converted.ICMPCode = new(int(rule.ICMP.Code))
+	}
+	return converted
 }

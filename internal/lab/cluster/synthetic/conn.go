@@ -71,17 +71,23 @@ func (conn *Conn) Send(datagram Datagram) error {
 	return err
 }
 
-// Receive returns the next delivered packet, or os.ErrDeadlineExceeded after timeout.
+// Receive returns the next delivered packet, or os.ErrDeadlineExceeded after timeout. It answers the polls for virtual IPs.
 func (conn *Conn) Receive(timeout time.Duration) (Datagram, error) {
 	buffer := make([]byte, maxDatagramSize)
 	if err := conn.socket.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return Datagram{}, err
 	}
-	length, err := conn.socket.Read(buffer)
-	if err != nil {
-		return Datagram{}, err
+	for {
+		length, source, err := conn.socket.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			return Datagram{}, err
+		}
+		reply := AnswerPoll(buffer[:length])
+		if reply == nil {
+			return Parse(buffer[:length])
+		}
+		_, _ = conn.socket.WriteToUDPAddrPort(reply, source) // The switch polls again.
 	}
-	return Parse(buffer[:length])
 }
 
 // Close releases the peer address.

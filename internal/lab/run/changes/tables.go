@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
-	"strconv"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -54,6 +53,18 @@ type entryValue struct {
 	Protocol    uint8  `json:"protocol"`
 	PortMin     *int   `json:"port_min"`
 	PortMax     *int   `json:"port_max"`
+	ICMP        struct {
+		HasType bool `json:"has_type"`
+		Type    int  `json:"type"`
+		HasCode bool `json:"has_code"`
+		Code    int  `json:"code"`
+	} `json:"icmp"`
+
+	Address     netip.Addr   `json:"address"`
+	PortIDs     []uint64     `json:"port_ids"`
+	Destination netip.Prefix `json:"destination"`
+	PortID      uint64       `json:"port_id"`
+	VirtualIPID uint64       `json:"virtual_ip_id"`
 }
 
 type hostAddress struct {
@@ -102,6 +113,11 @@ func (dump *tableDump) summarizeSegments(hostIndexes map[hostAddress]int) []hist
 			segment.Ports = append(segment.Ports, value.convertPort(hostIndexes))
 		case "rule":
 			segment.Rules = append(segment.Rules, value.convertRule())
+		case "virtual_ip":
+			segment.VirtualIPs = append(segment.VirtualIPs, model.SegmentVirtualIP{ID: value.ID, IP: value.Address, PortIDs: value.PortIDs})
+		case "route":
+			segment.Routes = append(segment.Routes,
+				model.SegmentRoute{Name: value.Name, Destination: value.Destination, PortID: value.PortID, VirtualIPID: value.VirtualIPID})
 		}
 	}
 	var summaries []history.SegmentSummary
@@ -127,21 +143,16 @@ func (value *entryValue) convertPort(hostIndexes map[hostAddress]int) model.Segm
 }
 
 func (value *entryValue) convertRule() client.Rule {
-	return client.Rule{
+	rule := client.Rule{
 		Name: value.Name, Direction: value.Direction, Priority: value.Priority, Action: value.Action,
 		TargetGroup: value.TargetGroup, RemoteGroup: value.RemoteGroup, RemoteCIDR: value.RemoteCIDR,
-		Protocol: getProtocolName(value.Protocol), PortMin: value.PortMin, PortMax: value.PortMax,
+		Protocol: client.FormatProtocol(value.Protocol), PortMin: value.PortMin, PortMax: value.PortMax,
 	}
-}
-
-func getProtocolName(protocol uint8) string {
-	if protocol == 0 {
-		return ""
+	if value.ICMP.HasType {
+		rule.ICMPType = &value.ICMP.Type
 	}
-	for name, number := range model.ProtocolNumbers {
-		if number == protocol {
-			return name
-		}
+	if value.ICMP.HasCode {
+		rule.ICMPCode = &value.ICMP.Code
 	}
-	return strconv.Itoa(int(protocol))
+	return rule
 }

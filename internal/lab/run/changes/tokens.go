@@ -12,6 +12,7 @@ import (
 // creating or deleting a tenant need an administrator.
 var tenantOperationTypes = []string{
 	client.OperationRulePut, client.OperationRuleDelete, client.OperationPortRegroup, client.OperationPortDelete, client.OperationPeeringDelete,
+	client.OperationRoutePut, client.OperationRouteDelete, client.OperationVirtualIPPut, client.OperationVirtualIPDelete,
 }
 
 // A tenantToken belongs to a tenant of the topology, and ends with it.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,7 +26,7 @@ func (r *run) planChanges() procedure { return slices.Repeat(procedure{r.makeCha
 func (r *run) makeChange() {
 	drawChoice(r.random, []choice[func()]{
 		{14, r.revokeAny}, {4, r.createRule}, {2, r.createPeering}, {2, r.createTenant}, {4, r.moveAnyPort},
-		{4, r.queryPendingVersions}, {4, r.queryTenant}, {2, r.commitUnusualName}, {1, r.commitLargeTransaction},
+		{4, r.queryPendingVersions}, {4, r.queryTenant}, {2, r.commitUnusualName}, {1, r.commitLargeTransaction}, {2, r.createRoute},
 	})()
 }
 
@@ -41,6 +42,7 @@ func (r *run) createTenant() {
 	}
 	r.addToPolicy(c)
 	r.createPeering()
+	r.createRoute()
 }
 
 func (r *run) createRule() {
@@ -75,12 +77,13 @@ func (r *run) createPeering() {
 
 func (r *run) revokeAny() { r.revokeOn(r.pickTargetMachine()) }
 
-// revokeOn deletes a rule, peering or port, if possible one whose packets m has delivered.
+// revokeOn deletes a rule, peering, port, route or virtual IP, if possible one whose packets m has delivered.
 func (r *run) revokeOn(m *machine) {
 	deletionType := drawChoice(r.random, []choice[string]{
 		{6, client.OperationRuleDelete}, {2, client.OperationPeeringDelete}, {1, client.OperationPortDelete},
+		{1, client.OperationRouteDelete}, {1, client.OperationVirtualIPDelete},
 	})
-	r.deleteResources(r.pickResource(deletionType, nil, m))
+	r.deleteResources(cmp.Or(r.pickResource(deletionType, nil, m), r.pickResource(client.OperationRuleDelete, nil, m)))
 }
 
 // pickResource returns nil or an active resource. It prefers one with a flow between two ports of m.
@@ -159,7 +162,9 @@ func (r *run) planTenantRemoval() procedure {
 	if tenant == nil {
 		return procedure{r.createTenant}
 	}
-	var steps procedure
+	steps := procedure{func() {
+		r.deleteResources(slices.Concat(r.policy.listActive(client.OperationRouteDelete, tenant), r.policy.listActive(client.OperationVirtualIPDelete, tenant))...)
+	}}
 	for _, deletionType := range []string{client.OperationPortDelete, client.OperationNetworkDelete, client.OperationTenantDelete} {
 		steps = append(steps, func() { r.deleteResources(r.policy.listActive(deletionType, tenant)...) })
 	}

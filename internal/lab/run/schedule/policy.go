@@ -10,8 +10,8 @@ import (
 
 // policy is the schedule's own record of the resources.
 type policy struct {
-	resources []*oracle.Resource
-	nameCount int
+	resources                 []*oracle.Resource
+	nameCount, virtualIPCount int
 }
 
 func (p *policy) allocateName(kind string) string {

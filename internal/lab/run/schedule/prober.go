@@ -1,11 +1,13 @@
 package schedule
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,7 +43,9 @@ type flow struct {
 	oracle.Flow
 	// onlyMachine, if set, is the only machine on which the flow is injected.
 	onlyMachine *machine
-	datagram    synthetic.Datagram
+	// These, if set, replace the addresses of the ports.
+	sourceIP, destinationIP netip.Addr
+	datagram                synthetic.Datagram
 }
 
 func (f *flow) String() string {
@@ -108,6 +112,7 @@ func newProber(ctx context.Context, tasks *sync.WaitGroup) *prober {
 func (p *prober) addFlows(flows ...*flow) {
 	for _, f := range flows {
 		f.datagram = synthetic.NewUDPDatagram(f.Source.Port, f.Destination.Port, probeSourcePort, uint16(*f.Rule.Rule.PortMin), "")
+		f.datagram.SourceIP, f.datagram.DestinationIP = cmp.Or(f.sourceIP, f.datagram.SourceIP), cmp.Or(f.destinationIP, f.datagram.DestinationIP)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -28,8 +28,8 @@ func (o flowOrigin) isProbe() bool {
 type flow struct {
 	flowOrigin
 	source, destination *plan.Port
-	// destinationIP is set if destination is nil.
-	destinationIP               netip.Addr
+	// These replace the addresses of the ports. destinationIP is set if destination is nil.
+	sourceIP, destinationIP     netip.Addr
 	protocol                    uint8
 	sourcePort, destinationPort uint16
 	spoofedField                spoofedField

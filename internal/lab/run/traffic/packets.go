@@ -1,6 +1,8 @@
 package traffic
 
 import (
+	"cmp"
+
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/cluster/synthetic"
 )
@@ -57,7 +59,8 @@ func buildDatagram(f *flow) (datagram synthetic.Datagram, ok bool) {
 		return datagram, false
 	}
 	datagram = synthetic.Datagram{PortID: source.ID, Packet: synthetic.Packet{
-		SourceMAC: source.MAC, DestinationMAC: destination.MAC, SourceIP: source.IP, DestinationIP: destination.IP,
+		SourceMAC: source.MAC, DestinationMAC: destination.MAC,
+		SourceIP: cmp.Or(f.sourceIP, source.IP), DestinationIP: cmp.Or(f.destinationIP, destination.IP),
 		Protocol: synthetic.Protocol(f.protocol), SourcePort: f.sourcePort,
 	}}
 	if datagram.Protocol != synthetic.ICMP {

@@ -160,6 +160,7 @@ const (
 	generatorSequence
 	confirmationSequence
 	boundarySequence
+	routeSequence
 )
 
 func newRandom(seed workload.Seed, sequence uint64) *rand.Rand {

@@ -26,9 +26,9 @@ type activeProbe struct {
 	sentCount int
 }
 
-// listProbes returns the workload's own, confirmation and boundary probes, in order of their start.
+// listProbes returns the workload's own, confirmation, boundary and routed probes, in order of their start.
 func listProbes(p *plan.Plan, population *population) ([]probe, error) {
-	probes := append(listConfirmations(p, population), listBoundaryProbes(p, population)...)
+	probes := slices.Concat(listConfirmations(p, population), listBoundaryProbes(p, population), listRoutedProbes(p, population))
 	for index, specification := range p.Workload.Traffic.ProbeFlows {
 		start := specification.Start.Duration()
 		tenant, name, _ := strings.Cut(specification.Source, "/")

@@ -112,6 +112,10 @@ func (w *worker) processBatches() (err error) {
 func (w *worker) receivePackets(b *batch) error {
 	return w.socket.Drain(func(data []byte, source netip.AddrPort, arrival time.Duration) {
 		host, isSwitch := w.hostsByAddress[source]
+		if reply := synthetic.AnswerPoll(data); reply != nil && isSwitch {
+			_ = w.socket.Queue(reply, source) // The switch polls again.
+			return
+		}
 		// A malformed datagram has no payload, so it is recorded as corrupt.
 		datagram, _ := synthetic.Parse(data)
 		received, isIntact := parsePayload(&datagram.Packet)

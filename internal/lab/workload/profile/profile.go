@@ -80,6 +80,7 @@ func List() []Profile {
 		{"stale-cache", "a revocation of 100,000 established flows on one switch", 20, 300, generateStaleCache},
 		{"atomicity", "transactions alternate between policies whose mixes have another verdict", 20, 300, generateAtomicity},
 		{"reuse", "an address, a group member's IP and a tenant name pass to new owners", 20, 300, generateReuse},
+		{"routes", "routes and virtual IPs change while their ports move, are replaced and are cut off", 20, 300, generateRoutes},
 		{"partitions", "replicas are isolated, paused and killed during revocations", 60, 300, generatePartitions},
 		{"disks", "replicas and switches return with empty, old, damaged and full disks", 60, 300, generateDisks},
 		{"random-faults", "a random schedule of all fault types", 10, 300, generateRandomFaults},

@@ -11,7 +11,7 @@ import (
 	"norvale.example/fabric/client/apitypes"
 )
 
-// A Resource is a tenant, network, port, rule or peering. Its name is used once, and each rule opens
+// A Resource is a tenant, network, port, rule, peering, route or virtual IP. Its name is used once, and each rule opens
 // a UDP port of its own, so nothing but a restore allows a revoked flow again.
 type Resource struct {
 	// Deletion is the operation that deletes the resource. Its type tells the kind.
@@ -52,16 +52,19 @@ func (x *Resource) affectsNetwork(network string) bool {
 // A Flow is a UDP packet that exactly one rule allows. Peering is nil within a network.
 type Flow struct {
 	Source, Destination, Rule, Peering *Resource
+	// Permissions are the route and the virtual IP by which a port has an address of the packet.
+	Permissions []*Resource
 }
 
 // DependsOn reports whether the deletion of x revokes f.
 func (f *Flow) DependsOn(x *Resource) bool {
-	return f.Source.BelongsTo(x) || f.Destination.BelongsTo(x) || f.Rule == x || f.Peering == x
+	return f.Source.BelongsTo(x) || f.Destination.BelongsTo(x) || f.Rule == x || f.Peering == x || slices.Contains(f.Permissions, x)
 }
 
 // IsActive reports whether all resources of f are known to exist.
 func (f *Flow) IsActive() bool {
-	return f.Source.IsActive() && f.Destination.IsActive() && f.Rule.IsActive() && (f.Peering == nil || f.Peering.IsActive())
+	return f.Source.IsActive() && f.Destination.IsActive() && f.Rule.IsActive() && (f.Peering == nil || f.Peering.IsActive()) &&
+		!slices.ContainsFunc(f.Permissions, func(x *Resource) bool { return !x.IsActive() })
 }
 
 // A Scope is what a revocation changes: resources, or the fence of a host.
