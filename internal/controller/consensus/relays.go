@@ -7,20 +7,27 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"norvale.example/fabric/internal/controller/consensus/membership"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 )
 
 // A relay is a Raft learner that is never promoted. Raft would treat it like a follower, so that each relay added to the latency of
 // a commit. This file has what differs in replication. See journal/relays.md.
 
+const (
+	// Beyond maxRelayMessageRate per second to all relays together, several commits share a message. The leader's packets would
+	// otherwise delay those to the voters.
+	maxRelayMessageRate  = 4000
+	maxRelayMessageBurst = 2 * membership.MaxRelayCount
+)
+
 // A relayQueue holds the leader's messages to relays. A worker encodes and writes them without the engine's mutex.
 type relayQueue struct {
 	relayWake     chan struct{}
 	relayMessages []relayMessage
-	// relayCommit is the highest commit index of a queued append.
-	relayCommit uint64
 }
 
 type relayMessage struct {
@@ -34,6 +41,9 @@ type relayState struct {
 	nextHeartbeatTick uint64
 	// acceptedTerm is the term of the last append response, or 0 after a rejected or lost append. It saves a lookup of the progress.
 	acceptedTerm uint64
+	// heldAppends have no entry up to queuedCommit, which is the commit index of the last queued append.
+	heldAppends  []relayMessage
+	queuedCommit uint64
 }
 
 // isRelay reports whether the replica with name is a relay in the latest known membership.
@@ -45,7 +55,7 @@ func (e *engine) isRelay(name string) bool {
 // queueRelayMessage holds back an append until the commit index advances. The relay could not apply it earlier, and so gets the
 // entries and their commit in one message.
 func (e *engine) queueRelayMessage(name string, message *raftpb.Message) {
-	relay, isUrgent := &e.getFollower(message.GetTo()).relayState, true
+	relay := &e.getFollower(message.GetTo()).relayState
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		if e.tickCount < relay.nextHeartbeatTick {
@@ -56,24 +66,27 @@ func (e *engine) queueRelayMessage(name string, message *raftpb.Message) {
 		if relay.acceptedTerm != message.GetTerm() && e.getProgress(message.GetTo()).State == tracker.StateProbe {
 			message.Entries = nil // An empty probe finds the log end as well.
 		}
-		isUncommitted := len(message.Entries) > 0 && message.GetIndex() >= message.GetCommit()
-		isUrgent = !isUncommitted || message.GetCommit() > e.relayCommit
-		e.relayCommit = max(e.relayCommit, message.GetCommit())
+		if len(message.Entries) > 0 && message.GetIndex() >= message.GetCommit() && message.GetCommit() <= relay.queuedCommit {
+			relay.heldAppends = append(relay.heldAppends, relayMessage{name, message})
+			return
+		}
+		e.relayMessages = append(e.relayMessages, relay.heldAppends...)
+		relay.heldAppends, relay.queuedCommit = nil, message.GetCommit()
 	}
 	e.relayMessages = append(e.relayMessages, relayMessage{name, message})
-	if isUrgent {
-		wakeWorker(e.relayWake)
-	}
+	wakeWorker(e.relayWake)
 }
 
 func (e *engine) runRelaySender() {
 	var batch []relayMessage
 	var payload []byte
+	limiter := rate.NewLimiter(maxRelayMessageRate, maxRelayMessageBurst)
 	for e.waitForWork(e.relayWake) {
 		e.mutex.Lock()
 		batch, e.relayMessages = e.relayMessages, batch[:0]
 		e.mutex.Unlock()
-		for _, queued := range mergeAppends(batch) {
+		merged := mergeAppends(batch)
+		for _, queued := range merged {
 			send := e.transport.Send
 			if queued.message.GetType() == raftpb.MsgApp {
 				send = e.transport.SendBulk
@@ -91,6 +104,7 @@ func (e *engine) runRelaySender() {
 		if cap(payload) > 2*maxMessageSize {
 			payload = nil
 		}
+		_ = limiter.WaitN(e.ctx, min(len(merged), membership.MaxRelayCount)) // It fails only when the engine stops.
 	}
 }
 

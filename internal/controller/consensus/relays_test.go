@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -112,39 +113,41 @@ func TestRelaysFetchSnapshotsFromAFollowerOneAtATime(t *testing.T) {
 	})
 }
 
-func TestRelayCostsOnePacketPerCommitAndTalksToNoOtherRelay(t *testing.T) {
-	const voterCount, commitCount = 3, 1000
-	countPackets := func(t *testing.T, relayCount int) (toRelay, fromRelay int64) {
-		c := startWithRelays(t, voterCount, relayCount, Config{})
-		var toCount, fromCount, crossCount atomic.Int64
-		c.blockTransfers(func(packet transfer) bool {
-			switch {
-			case packet.sourceIndex >= voterCount && packet.destinationIndex >= voterCount:
-				crossCount.Add(1)
-			case packet.destinationIndex == voterCount:
-				toCount.Add(1)
-			case packet.sourceIndex == voterCount:
-				fromCount.Add(1)
+func TestRelayCostsAtMostOnePacketPerCommitAndTalksToNoOtherRelay(t *testing.T) {
+	const voterCount, relayCount, commitCount = 3, 4, 600
+	for commitInterval, maxAppendCount := range map[time.Duration]int64{
+		2 * time.Millisecond:   commitCount,
+		100 * time.Microsecond: 0, // The rate limit decides.
+	} {
+		testutil.SimulateSubtest(t, commitInterval.String(), func(t *testing.T) {
+			c := startWithRelays(t, voterCount, relayCount, Config{})
+			var toCount, fromCount, crossCount atomic.Int64
+			c.blockTransfers(func(packet transfer) bool {
+				switch {
+				case packet.sourceIndex >= voterCount && packet.destinationIndex >= voterCount:
+					crossCount.Add(1)
+				case packet.destinationIndex == voterCount:
+					toCount.Add(1)
+				case packet.sourceIndex == voterCount:
+					fromCount.Add(1)
+				}
+				return false
+			})
+			leaderIndex, startTime := c.waitForLeader(), time.Now()
+			for range commitCount {
+				time.Sleep(commitInterval)
+				c.commitCommands(leaderIndex, 1)
+				require.NoError(t, c.getReplica(leaderIndex).WaitCurrent(t.Context()))
 			}
-			return false
+			duration := time.Since(startTime)
+			tickCount := int64(duration/tickInterval) + 1
+			maxAppendCount = cmp.Or(maxAppendCount, int64(duration.Seconds()*maxRelayMessageRate+maxRelayMessageBurst)/relayCount)
+			require.Zero(t, crossCount.Load())
+			// A tick adds a heartbeat, the answer to a read, and an empty append for each of two responses. The fifth covers transport probes.
+			require.LessOrEqual(t, toCount.Load(), maxAppendCount+5*tickCount)
+			require.LessOrEqual(t, fromCount.Load(), 5*tickCount)
 		})
-		leaderIndex := c.waitForLeader()
-		for range commitCount {
-			time.Sleep(time.Millisecond)
-			c.commitCommands(leaderIndex, 1)
-			require.NoError(t, c.getReplica(leaderIndex).WaitCurrent(t.Context()))
-		}
-		require.Zero(t, crossCount.Load())
-		return toCount.Load(), fromCount.Load()
 	}
-	testutil.Simulate(t, func(t *testing.T) {
-		startTime := time.Now()
-		toRelay, fromRelay := countPackets(t, 4)
-		tickCount := int64(time.Since(startTime) / tickInterval)
-		// A tick adds a heartbeat, the answer to a read, an empty append for each of two responses, and may separate an append from its commit.
-		require.Less(t, toRelay, commitCount+5*tickCount)
-		require.Less(t, fromRelay, 5*tickCount)
-	})
 }
 
 // The wrong variants are DESIGN_STALENESS_FROM_RECEIPT, DESIGN_HELLO_JOINS_REQUEST and NO_WAIT_FOR_APPLY of test/models/relays.pml.
