@@ -52,14 +52,19 @@ func TestModels(t *testing.T) {
 }
 
 func requireNoError(t *testing.T, path string, flags []string) {
-	output, _ := runSearch(t, path, flags, "-O1")
+	// Only a model with an acceptance label needs the search for cycles.
+	compilerFlags := []string{"-O1", "-DSAFETY"}
+	if source, _ := os.ReadFile(path); strings.Contains(string(source), "\naccept:") {
+		compilerFlags = compilerFlags[:1]
+	}
+	output, _ := runSearch(t, path, flags, compilerFlags...)
 	require.Contains(t, output, "errors: 0\n")
 	require.NotRegexp(t, incompletePattern, output)
 	t.Log(regexp.MustCompile(`\S+ states, stored`).FindString(output))
 }
 
 func requireViolation(t *testing.T, path string, flags []string) {
-	output, directory := runSearch(t, path, flags, "-O0", "-DBFS")
+	output, directory := runSearch(t, path, flags, "-O0", "-DSAFETY", "-DBFS")
 	require.Regexp(t, violationPattern, output)
 	trace := runProgram(t, directory, "spin", slices.Concat(flags, []string{"-t", "-T", path})...)
 	t.Log("\n" + strings.Join(stepPattern.FindAllString(trace, -1), "\n"))
@@ -70,8 +75,12 @@ func runSearch(t *testing.T, path string, flags []string, compilerFlags ...strin
 	directory = t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS(".")))
 	runProgram(t, directory, "spin", slices.Concat(flags, []string{"-a", path})...)
-	runProgram(t, directory, "gcc", append(compilerFlags, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2000", "-o", "pan", "pan.c")...)
-	return runProgram(t, directory, "./pan", "-n", "-m1000000", "-w22"), directory
+	runProgram(t, directory, "gcc", append(compilerFlags, "-w", "-DNOREDUCE", "-DMEMLIM=2000", "-o", "pan", "pan.c")...)
+	searchFlags := []string{"-n", "-m1000000", "-w22"}
+	if !slices.Contains(compilerFlags, "-DSAFETY") {
+		searchFlags = append(searchFlags, "-a")
+	}
+	return runProgram(t, directory, "./pan", searchFlags...), directory
 }
 
 func runProgram(t *testing.T, directory, program string, arguments ...string) string {
