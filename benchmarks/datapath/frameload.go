@@ -43,7 +43,7 @@ func (l *frameLoad) measureCapacity(ctx context.Context) (float64, error) {
 		return 0, err
 	}
 	bestRate := 0.0
-	for offeredRate := 100e3; bestRate > offeredRate/2 || bestRate == 0 && offeredRate < 1e6; offeredRate *= overloadFactor * overloadFactor {
+	for offeredRate := 50e3; bestRate > offeredRate/3 || offeredRate < 200e3; offeredRate *= overloadFactor * overloadFactor {
 		rate, err := l.runTrial(ctx, offeredRate, l.site.duration/2)
 		if err != nil {
 			return 0, err
@@ -96,7 +96,7 @@ func (l *frameLoad) runTrial(ctx context.Context, offeredRate float64, duration 
 			})
 		})
 	}
-	time.Sleep(warmUpTime)
+	time.Sleep(warmUpTime / 2)
 	initialCount, initialErr := countReceivedFrames(l.site.outside.Router, l.outputDevice)
 	start := time.Now()
 	time.Sleep(duration)

@@ -24,7 +24,7 @@ var gatewayGroupNames = []string{"rate", "connections", "flood"}
 
 type gatewayOptions struct {
 	programDirectory             string
-	groupNames                   []string
+	groupNames, systemNames      []string
 	hostCount                    int
 	duration, connectionDuration time.Duration
 	cpus                         cpuSet
@@ -35,6 +35,7 @@ func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{Use: "gateway", Short: "Measure outside traffic", Args: cobra.NoArgs}
 	command.Flags().StringVar(&o.programDirectory, "program-directory", "bin", "directory of fabric-controller and fabric-switch")
 	command.Flags().StringSliceVar(&o.groupNames, "groups", gatewayGroupNames, "groups of rows to measure")
+	command.Flags().StringSliceVar(&o.systemNames, "systems", nil, "rows of the group rate (default: ovs, ovs-without-tunnel, 1-worker and 4-workers)")
 	command.Flags().IntVar(&o.hostCount, "hosts", 50, "number of hosts among which the group rate divides its addresses, at most 250")
 	command.Flags().DurationVar(&o.duration, "duration", time.Second, "length of one trial of the group rate")
 	command.Flags().DurationVar(&o.connectionDuration, "connection-duration", 180*time.Second, "length of the group connections")

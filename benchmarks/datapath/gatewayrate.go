@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"text/tabwriter"
 
 	"github.com/gopacket/gopacket/layers"
@@ -42,11 +41,6 @@ ip route add 198.18.0.0/24 via 100.65.0.1 dev inside onlink
 ethtool --offload inside tx-udp-segmentation off
 ethtool --offload uplink tx-udp-segmentation off`
 
-// ovsNAT translates in both directions. Unlike the fabric's gateway, it neither adds nor removes a tunnel header.
-const ovsNAT = `
-in_port=1,ip,nw_dst=%[1]s,actions=ct(commit,nat(dst=%[2]s)),mod_dl_dst:%[3]s,output:2
-in_port=2,ip,nw_src=%[2]s,actions=ct(commit,nat(src=%[1]s)),mod_dl_dst:%[3]s,output:1`
-
 // A rateFlow is one of packetRateFlowCount flows, which are divided among publicIPCount addresses.
 type rateFlow int
 
@@ -71,47 +65,59 @@ func (f rateFlow) buildFrame(localIP netip.Addr, isInbound bool) []byte {
 	return flow.BuildUDP(localPort, remotePort, make([]byte, frameSize-udpOffset-packet.UDPHeaderSize))
 }
 
-// A natSystem has the frames of each flow as it receives them, and the IP address that each must have when it leaves.
+// A natSystem describes the frames on the inside of a system that has been started.
 type natSystem struct {
 	buildOutbound func(rateFlow) []byte
 	// isForwarded reports whether a frame on the inside is the result of the flow's inbound frame.
 	isForwarded func(rateFlow, []byte) bool
 }
 
+// A rateSubject is one column of the results.
+type rateSubject struct {
+	name  string
+	start func(context.Context, *gatewaySite) (natSystem, error)
+}
+
+var rateSubjects = []rateSubject{
+	{"ovs", func(_ context.Context, s *gatewaySite) (natSystem, error) { return s.startOVSGateway() }},
+	{"ovs-without-tunnel", func(_ context.Context, s *gatewaySite) (natSystem, error) { return s.startPlainOVSNAT() }},
+	{"1-worker", func(ctx context.Context, s *gatewaySite) (natSystem, error) { return s.startRateFabric(ctx, 1) }},
+	{"4-workers", func(ctx context.Context, s *gatewaySite) (natSystem, error) { return s.startRateFabric(ctx, 4) }},
+}
+
 func (o *gatewayOptions) measureRates(ctx context.Context) error {
-	names := []string{"Open vSwitch", "1 worker", "4 workers"}
-	var rates [3][2]float64
-	for index, workerCount := range []int{0, 1, 4} {
-		fmt.Fprintf(os.Stderr, "Measuring %s\n", names[index])
-		if err := o.runOnSite(func(s *gatewaySite) (err error) {
-			rates[index], err = s.measureRate(ctx, workerCount)
-			return err
-		}); err != nil {
-			return fmt.Errorf("measure %s: %w", names[index], err)
-		}
-	}
 	fmt.Printf("64-byte packets/s: %d flows, %d public IPs, %d hosts\n", packetRateFlowCount, publicIPCount, o.hostCount)
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 3, ' ', 0)
-	fmt.Fprintf(table, "Direction\t%s\t1 worker / Open vSwitch\t4 workers / 1\n", strings.Join(names, "\t"))
-	for direction, name := range []string{"inbound", "outbound"} {
-		ovs, one, four := rates[0][direction], rates[1][direction], rates[2][direction]
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.2f\t%.2f\n", name, ovs, one, four, one/ovs, four/one)
+	fmt.Fprintln(table, "System\tInbound\tOutbound")
+	rates := make(map[string][2]float64)
+	for _, subject := range rateSubjects {
+		if len(o.systemNames) > 0 && !slices.Contains(o.systemNames, subject.name) {
+			continue
+		}
+		fmt.Fprintf(os.Stderr, "Measuring %s\n", subject.name)
+		if err := o.runOnSite(func(s *gatewaySite) (err error) {
+			rates[subject.name], err = s.measureRate(ctx, subject)
+			return err
+		}); err != nil {
+			return fmt.Errorf("measure %s: %w", subject.name, err)
+		}
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\n", subject.name, rates[subject.name][0], rates[subject.name][1])
+	}
+	for _, names := range [][2]string{{"1-worker", "ovs"}, {"1-worker", "ovs-without-tunnel"}, {"4-workers", "1-worker"}} {
+		if dividend, divisor := rates[names[0]], rates[names[1]]; dividend[0] > 0 && divisor[0] > 0 {
+			fmt.Fprintf(table, "%s / %s\t%.2f\t%.2f\n", names[0], names[1], dividend[0]/divisor[0], dividend[1]/divisor[1])
+		}
 	}
 	return table.Flush()
 }
 
-// measureRate returns the inbound and the outbound rate. A workerCount of 0 selects Open vSwitch.
-func (s *gatewaySite) measureRate(ctx context.Context, workerCount int) (rates [2]float64, err error) {
+// measureRate returns the inbound and the outbound rate.
+func (s *gatewaySite) measureRate(ctx context.Context, subject rateSubject) (rates [2]float64, err error) {
 	router := s.outside.Router
 	if err := errors.Join(s.gateway.RunScript(rateLinks, router.GetPath(), gatewayMAC, sinkMAC), router.RunScript("ip link set inside up")); err != nil {
 		return rates, err
 	}
-	var system natSystem
-	if workerCount == 0 {
-		system, err = s.startOVSNAT()
-	} else {
-		system, err = s.startRateFabric(ctx, workerCount)
-	}
+	system, err := subject.start(ctx, s)
 	if err != nil {
 		return rates, err
 	}
@@ -136,26 +142,24 @@ func hasSameTuple(a, b []byte) bool {
 	return first.Parse(a) == nil && second.Parse(b) == nil && first.Tuple == second.Tuple
 }
 
-func (s *gatewaySite) startOVSNAT() (natSystem, error) {
-	instance := ovsInstance{s.Testbed, s.gateway.Host}
-	var flows strings.Builder
-	for flow := range rateFlow(publicIPCount) {
-		fmt.Fprintf(&flows, ovsNAT, flow.getPublicIP(), flow.getPrivateIP(), sinkMAC)
+func (s *gatewaySite) getHostIP(flow rateFlow) netip.Addr {
+	return addToAddress("198.18.0.1", flow.getAddressIndex()%s.hostCount)
+}
+
+// buildTunnelFrame returns the frame with which the host of flow sends payload.
+func (s *gatewaySite) buildTunnelFrame(flow rateFlow, mac flowtable.MAC, gatewayIP string, payload []byte) []byte {
+	outer := datapathtest.Flow{DestinationMAC: mac, SourceIP: s.getHostIP(flow), DestinationIP: netip.MustParseAddr(gatewayIP)}
+	sourcePort := firstTunnelSourcePort + int(flow)/publicIPCount%underlay.SourcePortCount
+	return outer.BuildUDP(layers.UDPPort(sourcePort), packet.GenevePort, payload)
+}
+
+// getTunnelPayload returns nil unless frame is for the host of flow.
+func (s *gatewaySite) getTunnelPayload(flow rateFlow, frame []byte) []byte {
+	var outer packet.Header
+	if outer.Parse(frame) != nil || outer.Protocol != packet.ProtocolUDP || outer.DestinationIP.ToAddr() != s.getHostIP(flow) {
+		return nil
 	}
-	_, err := instance.start(s.getGatewayCPUs(1), flows.String())
-	if err == nil {
-		// The kernel must not forward the same packets.
-		_, err = instance.runCommand("sh", "-ec", `echo 0 >/proc/sys/net/ipv4/ip_forward
-			ovs-vsctl add-br nat -- set bridge nat datapath_type=netdev fail_mode=secure \
-				-- add-port nat uplink -- set interface uplink ofport_request=1 -- add-port nat inside -- set interface inside ofport_request=2
-			ovs-ofctl add-flows nat "$OVS_RUNDIR/flows"`)
-	}
-	return natSystem{
-		buildOutbound: func(flow rateFlow) []byte { return flow.buildFrame(flow.getPrivateIP(), false) },
-		isForwarded: func(flow rateFlow, frame []byte) bool {
-			return hasSameTuple(frame, flow.buildFrame(flow.getPrivateIP(), true))
-		},
-	}, err
+	return frame[outer.TransportOffset+packet.UDPHeaderSize:]
 }
 
 // startRateFabric binds the ports to hosts that are enrolled but run no switch. The generators send their tunnel packets.
@@ -164,14 +168,13 @@ func (s *gatewaySite) startRateFabric(ctx context.Context, workerCount int) (nat
 	if err != nil {
 		return natSystem{}, err
 	}
-	getHostIP := func(flow rateFlow) netip.Addr { return addToAddress("198.18.0.1", flow.getAddressIndex()%s.hostCount) }
 	for flow := range rateFlow(s.hostCount) {
-		host := &testbed.Host{Namespace: s.Hosts[0].Namespace, Name: "idle-" + getHostIP(flow).String(), IP: getHostIP(flow).String()}
+		host := &testbed.Host{Namespace: s.Hosts[0].Namespace, Name: "idle-" + s.getHostIP(flow).String(), IP: s.getHostIP(flow).String()}
 		if err := errors.Join(host.RunScript("ip address add %s/32 dev lo", host.IP), fabric.EnrollHost(ctx, host)); err != nil {
 			return natSystem{}, err
 		}
 	}
-	headers, err := s.createPublicIPs(ctx, fabric, func(flow rateFlow) string { return "idle-" + getHostIP(flow).String() })
+	headers, err := s.createPublicIPs(ctx, fabric, func(flow rateFlow) string { return "idle-" + s.getHostIP(flow).String() })
 	if err != nil {
 		return natSystem{}, err
 	}
@@ -180,16 +183,10 @@ func (s *gatewaySite) startRateFabric(ctx context.Context, workerCount int) (nat
 			inner, header := flow.buildFrame(flow.getPublicIP(), false), make([]byte, packet.TunnelHeaderSize)
 			packet.SetDestinationMAC(inner, packet.GatewayMark{}.Encode())
 			headers[flow.getAddressIndex()].Encode(header)
-			outer := datapathtest.Flow{DestinationMAC: flowtable.MAC{2, 5: 1}, SourceIP: getHostIP(flow), DestinationIP: netip.MustParseAddr(s.gateway.IP)}
-			sourcePort := firstTunnelSourcePort + int(flow)/publicIPCount%underlay.SourcePortCount
-			return outer.BuildUDP(layers.UDPPort(sourcePort), packet.GenevePort, slices.Concat(header, inner))
+			return s.buildTunnelFrame(flow, flowtable.MAC{2, 5: 1}, s.gateway.IP, slices.Concat(header, inner))
 		},
 		isForwarded: func(flow rateFlow, frame []byte) bool {
-			var outer packet.Header
-			if outer.Parse(frame) != nil || outer.DestinationIP.ToAddr() != getHostIP(flow) {
-				return false
-			}
-			header, inner, err := packet.ParseTunnelHeader(frame[udpOffset+packet.UDPHeaderSize:])
+			header, inner, err := packet.ParseTunnelHeader(s.getTunnelPayload(flow, frame))
 			expected := headers[flow.getAddressIndex()]
 			expected.SourcePortID, expected.DestinationPortID = expected.DestinationPortID, expected.SourcePortID
 			return err == nil && header == expected && hasSameTuple(inner, flow.buildFrame(flow.getPublicIP(), true))

@@ -170,13 +170,11 @@ func (g *gatewayForwarder) sendToTarget(f *frame, mapping *gatewayMapping, mark 
 	}
 	packet.SetIPv4EthernetHeader(f.data, flowtable.GatewayMAC, mark.Encode())
 	header := packet.TunnelHeader{SourcePortID: mapping.outsideID, DestinationPortID: mapping.portID}
-	// The fragments of a datagram stay in order.
-	flowHash := f.header.SourceIP.Low<<32 ^ f.header.DestinationIP.Low
-	if !f.header.IsFragment() {
-		flowHash += uint64(f.header.SourcePort)<<16 | uint64(f.header.DestinationPort)
-	}
 	for index := range hosts {
-		w.tunnel.sendFrame(f, header, hosts[index].Remote, uint32(mixBits(flowHash)), mtu)
+		// One source port for each host lets the packets of different flows share a GSO message. The routers and
+		// the TUN device have already spread the flows over gateways and workers, so the underlay's ECMP still gets many paths.
+		remote := hosts[index].Remote
+		w.tunnel.sendFrame(f, header, remote, uint32(remote.IP[2])+uint32(remote.IP[3])+uint32(g.device.queueIndex), mtu)
 	}
 }
 
