@@ -132,7 +132,8 @@ func (o *gatewayOptions) measureShortConnections(ctx context.Context) error {
 		slices.Sort(durations)
 		getQuantile := func(share float64) float64 { return getMilliseconds(durations[int(share*float64(len(durations)-1))]) }
 		fmt.Printf("Shared NAT: %d connections to one destination in %.1f s, %d failed\n", len(durations), time.Since(start).Seconds(), failureCount.Load())
-		fmt.Printf("From the scheduled time to the close, ms: p50 %.2f, p99 %.2f, maximum %.1f\n", getQuantile(0.5), getQuantile(0.99), getQuantile(1))
+		fmt.Printf("From the scheduled time to the close, ms: p50 %.2f, p99 %.2f, p99.9 %.2f, maximum %.1f\n",
+			getQuantile(0.5), getQuantile(0.99), getQuantile(0.999), getQuantile(1))
 		fmt.Printf("Drops on the host: %v\n", counters.Drops)
 		return errors.Join(waitErr, err)
 	})

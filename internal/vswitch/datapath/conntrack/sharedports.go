@@ -100,6 +100,9 @@ func (s *shard) acquirePublicPort(p *Packet, now Seconds) (publicPort uint16, ve
 	if p.Protocol != packet.ProtocolTCP && p.Protocol != packet.ProtocolUDP && p.Protocol != packet.ProtocolICMP {
 		return 0, Untranslatable
 	}
+	if p.PublicPort != 0 {
+		return p.PublicPort, Allowed // The entry that p replaces has just released it.
+	}
 	const multiplier = 0x9e3779b97f4a7c15
 	blockSize := uint32(p.Block.Last-p.Block.First) + 1
 	start := uint32(mixWords(p.SourceIP.Low<<16|uint64(p.SourcePort), multiplier)) % blockSize
@@ -130,6 +133,8 @@ func (r *record) getReuseRank(now Seconds) Seconds {
 	timeout := r.getTimeout(r.class)
 	idleTime := timeout - min(timeout, r.getExpiry()-now)
 	switch {
+	case r.tcpState == TCPClosed && !r.flags.has(wasEstablished):
+		return idleTime // The guest has reset the server's TIME_WAIT state for this port, and is about to repeat its SYN.
 	case r.tcpState >= TCPTimeWait || r.tcpState == TCPLastACK && idleTime >= minReuseIdleTime:
 		return closedRank + idleTime
 	case r.tcpState >= TCPEstablished:

@@ -98,6 +98,20 @@ func TestOnlyAClosedTCPConnectionGivesUpItsPublicPort(t *testing.T) {
 	require.Equal(t, Untranslatable, verdict)
 }
 
+func TestRepeatedSYNKeepsThePortWhoseTimeWaitItHasReset(t *testing.T) {
+	table, key := openTable(t, shardedConfig), newSharedKey(packet.ProtocolTCP, 0)
+	for guestPort := 1; guestPort < smallBlockSize; guestPort++ {
+		openShared(t, table, newSharedKey(packet.ProtocolTCP, guestPort), 1)
+	}
+	const formerAcknowledgment = 777
+	_, expected := sendShared(table, key, smallBlock, syn, clientSequence-1, 1)
+	require.True(t, trackPacket(table, newReply(key).withSegment(ack, 5, formerAcknowledgment), 1).Passes())
+	sendShared(table, key, smallBlock, rst, formerAcknowledgment, 1)
+	verdict, _ := sendShared(table, newSharedKey(packet.ProtocolTCP, 100), smallBlock, syn, 0, 1)
+	require.Equal(t, PortsExhausted, verdict)
+	require.Equal(t, expected, openShared(t, table, key, 1))
+}
+
 func TestIdleUDPExchangeGivesUpItsPublicPortOnlyInAFullBlock(t *testing.T) {
 	table := openTable(t, shardedConfig)
 	for guestPort := range smallBlockSize {
