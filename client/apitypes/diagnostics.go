@@ -40,11 +40,12 @@ type HostImpact struct {
 
 // A Connection is an entry of a switch's connection table.
 type Connection struct {
-	InitiatorPortID       uint64 `json:"initiator_port_id"`
-	ResponderPortID       uint64 `json:"responder_port_id"`
+	InitiatorPortID       uint64 `json:"initiator_port_id" doc:"0 for the outside."`
+	ResponderPortID       uint64 `json:"responder_port_id" doc:"0 for the outside."`
 	Protocol              uint8  `json:"protocol" doc:"IP protocol number."`
 	Initiator             string `json:"initiator" doc:"IP:port."`
 	Responder             string `json:"responder" doc:"IP:port."`
+	PublicPort            uint16 `json:"public_port,omitzero" doc:"The initiator's port on a shared address."`
 	State                 string `json:"state"`
 	TCPState              string `json:"tcp_state,omitempty" doc:"For TCP, the state as Linux nf_conntrack names it, in lower case."`
 	ExpiresInMilliseconds int64  `json:"expires_in_ms"`

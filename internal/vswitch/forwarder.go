@@ -105,6 +105,7 @@ func (f *forwarder) ListConnections() client.HostConnections {
 			Protocol:              connection.Protocol,
 			Initiator:             connection.Initiator.String(),
 			Responder:             connection.Responder.String(),
+			PublicPort:            connection.PublicPort,
 			State:                 connection.State,
 			TCPState:              connection.TCPState,
 			ExpiresInMilliseconds: connection.ExpiresIn.Milliseconds(),

@@ -124,9 +124,12 @@ func (d *Datapath) addTrackingStatistics(statistics *Statistics, totals *counter
 
 // A Connection is an entry of the connection table. Both ports of an ICMP echo are its identifier.
 type Connection struct {
+	// The port id of an outside end is 0.
 	InitiatorPortID, ResponderPortID uint64
-	Protocol                         uint8
-	Initiator, Responder             netip.AddrPort
+	// PublicPort replaces the port of Initiator on a shared address.
+	PublicPort           uint16
+	Protocol             uint8
+	Initiator, Responder netip.AddrPort
 	// State is "unreplied", "established", "unconfirmed", "cut" or "closed". TCPState is empty for other protocols.
 	State, TCPState string
 	ExpiresIn       time.Duration
@@ -140,8 +143,9 @@ func (d *Datapath) ListConnections(portID uint64, limit int) []Connection {
 			break
 		}
 		connections = append(connections, Connection{
-			InitiatorPortID: entry.SourcePortID,
-			ResponderPortID: entry.DestinationPortID,
+			InitiatorPortID: omitOutsideID(entry.SourcePortID),
+			ResponderPortID: omitOutsideID(entry.DestinationPortID),
+			PublicPort:      entry.PublicPort,
 			Protocol:        entry.Protocol,
 			Initiator:       netip.AddrPortFrom(entry.SourceIP.ToAddr(), entry.SourcePort),
 			Responder:       netip.AddrPortFrom(entry.DestinationIP.ToAddr(), entry.DestinationPort),
@@ -151,4 +155,11 @@ func (d *Datapath) ListConnections(portID uint64, limit int) []Connection {
 		})
 	}
 	return connections
+}
+
+func omitOutsideID(id uint64) uint64 {
+	if flowtable.IsOutsideID(id) {
+		return 0
+	}
+	return id
 }
