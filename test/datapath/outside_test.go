@@ -76,12 +76,17 @@ func TestGatewayFailureResetsNoConnection(t *testing.T) {
 		return func() error { return namespace.RunScript("ip link set %s %s", failed.Name, setting) }
 	}
 	sendSignal := func(signal syscall.Signal) func() error { return func() error { return failed.Switch.Signal(signal) } }
+	startSwitch := func() error {
+		testutil.WaitUntil(t, "the switch exits", func() bool { return !failed.Switch.IsRunning() })
+		return f.StartGateway(failed, nil, gatewayArguments...)
+	}
 	runOnRouter := func(script string) func() error { return func() error { return f.Router.RunScript("%s", script) } }
 	for _, fault := range []struct {
 		name         string
 		begin, clear func() error
 	}{
-		{"SIGKILL", sendSignal(syscall.SIGKILL), func() error { return f.StartGateway(failed, nil, gatewayArguments...) }},
+		{"SIGTERM", sendSignal(syscall.SIGTERM), startSwitch},
+		{"SIGKILL", sendSignal(syscall.SIGKILL), startSwitch},
 		{"SIGSTOP", sendSignal(syscall.SIGSTOP), sendSignal(syscall.SIGCONT)},
 		{"uplink without carrier", changeLink(f.Router, "down"), changeLink(f.Router, "up")},
 		{"uplink drops silently", runOnRouter(`nft 'add table inet cut

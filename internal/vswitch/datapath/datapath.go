@@ -89,7 +89,6 @@ func (d *Datapath) Run(ctx context.Context) error {
 	if d.taps != nil {
 		// This precedes the workers, so that the tunnel packets that were queued during a restart find their devices.
 		d.taps.Start(ctx, group)
-		group.Go(func() error { return d.gatewayManager.Run(ctx) })
 	}
 	d.underlay.FollowRoutes(ctx, group)
 	group.Go(func() error { return daemon.RunOnSignal(ctx, d.pathsChanged, d.exemptUnreachableEntries) })
@@ -97,6 +96,9 @@ func (d *Datapath) Run(ctx context.Context) error {
 	isDedicated := runtime.GOMAXPROCS(0) > len(d.workers)
 	for _, current := range d.workers {
 		group.Go(func() error { return current.run(isDedicated) })
+	}
+	if d.gatewayManager != nil {
+		d.gatewayManager.Run(ctx)
 	}
 	<-ctx.Done()
 	for _, current := range d.workers {

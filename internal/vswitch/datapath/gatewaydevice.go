@@ -11,7 +11,7 @@ const (
 	// virtioOffset makes a virtio-net header end where an Ethernet header would, so that a packet becomes a frame without a copy.
 	virtioOffset = packet.EthernetHeaderSize - packet.VirtioHeaderSize
 	// maxDeviceReadTime bounds the time for which one batch reads the TUN device. A longer one fills more GSO messages.
-	maxDeviceReadTime = 6 * scheduler.Quantum
+	maxDeviceReadTime = 2 * scheduler.Quantum
 )
 
 // A gatewayDevice is one worker's queue of the TUN device. It joins consecutive TCP segments, which the kernel then routes as one packet.

@@ -73,6 +73,7 @@ func (d *Datapath) createGatewayManager() error {
 		TunnelAddress: d.config.TunnelAddress.Addr(), ProtectedCIDRs: d.config.ProtectedCIDRs, WatchdogCommand: d.config.WatchdogCommand,
 		Token: gatewayToken, SetAttachment: d.publisher.setAttachment, SetServing: d.underlay.Monitor.SetServingGateway,
 		CheckWorkers: d.checkWorkers, CheckUnderlay: d.checkUnderlay, Logger: d.config.Logger,
+		HasOtherGateway: func() bool { return len(d.listOtherGateways()) > 0 },
 	}
 	for _, current := range d.workers {
 		config.Pollers = append(config.Pollers, current.poller)
@@ -115,16 +116,20 @@ func (d *Datapath) checkWorkers() bool {
 	return true
 }
 
+func (d *Datapath) listOtherGateways() []netio.Address {
+	gateways, self := d.publisher.current.Load().outside.gateways, netio.NewAddress(d.config.TunnelAddress)
+	return slices.DeleteFunc(slices.Clone(gateways), func(address netio.Address) bool { return address == self })
+}
+
 // checkUnderlay reports whether another switch has been heard since the last call, and probes some.
 // The only gateway always passes, because no other could take its traffic.
 func (d *Datapath) checkUnderlay(ctx context.Context) bool {
-	state, self := d.publisher.current.Load(), netio.NewAddress(d.config.TunnelAddress)
-	witnesses := slices.DeleteFunc(slices.Clone(state.outside.gateways), func(address netio.Address) bool { return address == self })
+	witnesses := d.listOtherGateways()
 	if len(witnesses) == 0 {
 		return true
 	}
 	witnesses = witnesses[:min(len(witnesses), maxWitnessCount)]
-	for _, address := range state.table.SampleTargetHosts(maxWitnessCount) {
+	for _, address := range d.publisher.getTable().SampleTargetHosts(maxWitnessCount) {
 		witnesses = append(witnesses, netio.NewAddress(address))
 	}
 	for _, witness := range witnesses {

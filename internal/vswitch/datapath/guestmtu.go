@@ -35,8 +35,14 @@ func (d *Datapath) updateGuestMTU(table *flowtable.Table) (int, error) {
 
 // samplePeers returns the tunnel addresses of the first other hosts in table.
 func samplePeers(table *flowtable.Table) (peers []netip.Addr) {
+	for _, host := range table.SampleTargetHosts(maxSampledPeerCount) {
+		peers = append(peers, host.Addr())
+	}
 	portCount := 0
 	for segment := range table.Segments() {
+		if flowtable.IsProviderSegment(segment.NetworkID()) {
+			continue
+		}
 		for entry := range segment.All() {
 			if entry.Key().Kind != flowtable.KindPort {
 				continue

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/gopacket/gopacket/layers"
@@ -285,6 +286,8 @@ func TestSharedConnectionFollowsAMigration(t *testing.T) {
 		f.client.Bindings = []flowtable.Binding{source.binding, target.binding}
 		f.putPorts(f.client)
 		testutil.WaitUntil(t, "the target has the entry", func() bool { return len(target.ListConnections(f.client.ID, 1)) == 1 })
+		listed := target.ListConnections(f.client.ID, 1)[0]
+		require.Equal(t, []uint64{f.client.ID, 0, uint64(publicPort)}, []uint64{listed.InitiatorPortID, listed.ResponderPortID, uint64(listed.PublicPort)})
 		f.requireSharedReply(target, f.client, publicPort)
 		source.receiveDatagram()
 
@@ -316,6 +319,11 @@ func TestGatewayRestoresItsDeviceAndRoutes(t *testing.T) {
 				return bytes.Contains([]byte(datapathtest.RunScript(t, "ip route show 203.0.113.0/24")), []byte("fabric-gateway"))
 			})
 		}
+		pool := flowtable.Pool{ID: 1, CIDR: netip.MustParsePrefix("203.0.112.0/23")}
+		f.putMappings(pool.Encode())
+		testutil.WaitUntil(t, "only the new pool is routed", func() bool {
+			return strings.TrimSpace(datapathtest.RunScript(t, "ip route show dev fabric-gateway | cut -d ' ' -f 1")) == pool.CIDR.String()
+		})
 		const setForwarding = "tee /proc/sys/net/ipv4/ip_forward"
 		for index, change := range []string{"echo 0 | " + setForwarding, "echo 1 | " + setForwarding, "ip route delete default"} {
 			datapathtest.RunScript(t, change)

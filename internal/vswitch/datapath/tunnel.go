@@ -137,7 +137,7 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flow
 func (t *geneveTunnel) sendFrame(f *frame, header packet.TunnelHeader, remote netio.Address, flowHash uint32, mtu int) {
 	w := t.worker
 	header.ClusterTag = w.datapath.clusterTag
-	route := w.uplink.SelectRoute(remote, flowHash, t.selectOuterTOS(f), len(f.data), w.timer.now)
+	route := w.uplink.SelectRoute(remote, flowHash, t.selectOuterTOS(f, &header), len(f.data), w.timer.now)
 	reserve := func(length int) []byte {
 		w.counters.add(tunneledPackets, 1)
 		if !w.uplink.HasCapacity(route, packet.TunnelHeaderSize+length) {
@@ -182,10 +182,10 @@ func (w *worker) answerOversized(f *frame, mtu int) {
 }
 
 // selectOuterTOS copies the guest's ECN field (the normal mode of RFC 6040) and its DSCP.
-// The classes from CS6 on are those of the host's own traffic and of the underlay's routing protocols.
-func (t *geneveTunnel) selectOuterTOS(f *frame) uint8 {
+// The classes from CS6 on are those of the host's own traffic and of the underlay's routing protocols. The outside chooses no class.
+func (t *geneveTunnel) selectOuterTOS(f *frame, header *packet.TunnelHeader) uint8 {
 	tos := packet.GetTOS(f.data)
-	if tos >= linux.NetworkControlTOS || t.worker.datapath.config.ClearTunnelDSCP {
+	if tos >= linux.NetworkControlTOS || t.worker.datapath.config.ClearTunnelDSCP || flowtable.IsOutsideID(header.SourcePortID) {
 		tos &= packet.ECNMask
 	}
 	return tos

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 
 	"github.com/vishvananda/netlink"
 	"go4.org/netipx"
@@ -27,8 +26,6 @@ const (
 type device struct {
 	queues []*netio.TAP
 	index  int
-	// pools has the routes that the device had at the last update.
-	pools []netip.Prefix
 	// dropCount is the kernel's count at the last takeDropCount.
 	dropCount uint64
 }
@@ -73,8 +70,9 @@ func (d *device) close() (err error) {
 	return err
 }
 
-// announce brings the device up and routes exactly pools to it. It returns errDeviceLost if the device must be opened again.
-func (d *device) announce(pools []netip.Prefix) error {
+// announce brings the device up and routes exactly pools to it, given the host's routes.
+// It returns errDeviceLost if the device must be opened again.
+func (d *device) announce(pools []netip.Prefix, routes []netlink.Route) error {
 	link, err := d.findLink()
 	if err != nil {
 		return err
@@ -84,18 +82,23 @@ func (d *device) announce(pools []netip.Prefix) error {
 			return fmt.Errorf("bring up device %q: %w", DeviceName, err)
 		}
 	}
-	for _, former := range d.pools {
-		if slices.Contains(pools, former) {
+	isMissing := make(map[netip.Prefix]bool)
+	for _, pool := range pools {
+		isMissing[pool] = true
+	}
+	for _, route := range routes {
+		if route.LinkIndex != d.index || route.Table != unix.RT_TABLE_MAIN || route.Protocol != unix.RTPROT_STATIC {
 			continue
 		}
-		if err := netlink.RouteDel(d.newRoute(former)); err != nil && !errors.Is(err, unix.ESRCH) {
-			return fmt.Errorf("delete the route of pool %s: %w", former, err)
+		if routed := getDestination(&route); isMissing[routed] {
+			delete(isMissing, routed)
+		} else if err := netlink.RouteDel(&route); err != nil && !errors.Is(err, unix.ESRCH) {
+			return fmt.Errorf("delete the route of the former pool %s: %w", routed, err)
 		}
 	}
-	d.pools = pools
-	for _, pool := range pools {
-		// The kernel reports no change if the route exists.
-		if err := netlink.RouteReplace(d.newRoute(pool)); err != nil {
+	for pool := range isMissing {
+		route := netlink.Route{LinkIndex: d.index, Dst: netipx.PrefixIPNet(pool), Scope: netlink.SCOPE_LINK, Protocol: unix.RTPROT_STATIC}
+		if err := netlink.RouteReplace(&route); err != nil {
 			return fmt.Errorf("route pool %s to device %q: %w", pool, DeviceName, err)
 		}
 	}
@@ -130,8 +133,4 @@ func (d *device) findLink() (netlink.Link, error) {
 		return nil, errDeviceLost
 	}
 	return link, err
-}
-
-func (d *device) newRoute(pool netip.Prefix) *netlink.Route {
-	return &netlink.Route{LinkIndex: d.index, Dst: netipx.PrefixIPNet(pool), Scope: netlink.SCOPE_LINK, Protocol: unix.RTPROT_STATIC}
 }

@@ -4,6 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"go4.org/netipx"
 )
 
 // A hostState is what a gateway has set up on its host. It is not safe for concurrent use.
@@ -18,10 +22,13 @@ type hostState struct {
 
 // update returns an error if the gateway, although healthy, cannot forward to the outside.
 func (h *hostState) update(pools []netip.Prefix, isHealthy bool) error {
-	err := h.updateDevice(pools, isHealthy)
+	routes, err := listRoutes()
+	if err == nil {
+		err = h.updateDevice(pools, routes, isHealthy)
+	}
 	if errors.Is(err, errDeviceLost) {
 		h.detach()
-		err = h.updateDevice(pools, isHealthy)
+		err = h.updateDevice(pools, routes, isHealthy)
 	}
 	if err != nil {
 		return err
@@ -33,23 +40,27 @@ func (h *hostState) update(pools []netip.Prefix, isHealthy bool) error {
 			h.uplinkIndexes = uplinkIndexes
 		}
 	}
-	return errors.Join(uplinkErr, h.updateAttachment())
+	return errors.Join(uplinkErr, h.updateAttachment(routes))
 }
 
-func (h *hostState) updateDevice(pools []netip.Prefix, isHealthy bool) (err error) {
+func (h *hostState) updateDevice(pools []netip.Prefix, routes []netlink.Route, isHealthy bool) (err error) {
 	if h.device == nil {
 		if h.device, err = openDevice(len(h.config.Pollers)); err != nil {
 			return err
 		}
 	}
 	if isHealthy {
-		return h.device.announce(pools)
+		return h.device.announce(pools, routes)
 	}
 	return h.device.withdraw()
 }
 
-func (h *hostState) updateAttachment() error {
-	protected, err := loadProtectedAddresses(h.config.TunnelAddress, h.uplinkIndexes, h.config.ProtectedCIDRs)
+func (h *hostState) updateAttachment(routes []netlink.Route) error {
+	var builder netipx.IPSetBuilder
+	for _, prefix := range slices.Concat(h.config.ProtectedCIDRs, listProtectedPrefixes(routes, h.config.TunnelAddress, h.uplinkIndexes)) {
+		builder.AddPrefix(prefix)
+	}
+	protected, err := builder.IPSet()
 	if err != nil || h.attachment != nil && protected.Equal(h.attachment.Protected) {
 		return err
 	}

@@ -29,6 +29,8 @@ const (
 	CheckInterval = 100 * time.Millisecond
 	// silenceTimeout leaves half of the permitted outage of 1.5 s to the routing daemon and the router.
 	silenceTimeout = 750 * time.Millisecond
+	// drainTime lets each host that sends learn that the gateway stops.
+	drainTime = 250 * time.Millisecond
 )
 
 var (
@@ -62,8 +64,9 @@ type Config struct {
 	// CheckWorkers reports whether every worker has run since its last true result.
 	CheckWorkers func() bool
 	// CheckUnderlay reports whether the underlay has been seen to work since its last call.
-	CheckUnderlay func(context.Context) bool
-	Logger        *slog.Logger
+	CheckUnderlay   func(context.Context) bool
+	HasOtherGateway func() bool
+	Logger          *slog.Logger
 }
 
 // A Manager keeps the host's state in line with the switch's role. It is safe for concurrent use.
@@ -109,14 +112,14 @@ func (m *Manager) Check() (isGateway bool, err error) {
 // CountQueueDrops returns the number of packets that the kernel has dropped because a queue of the device was full.
 func (m *Manager) CountQueueDrops() uint64 { return m.queueDropCount.Load() }
 
-// Run follows SetRole until ctx ends. It costs nothing while the host is no gateway.
-func (m *Manager) Run(ctx context.Context) error {
-	for {
+// Run follows SetRole until ctx ends. The workers must run until it returns. It costs nothing while the host is no gateway.
+func (m *Manager) Run(ctx context.Context) {
+	for ctx.Err() == nil {
 		m.setHealth(errStarting)
 		for isGateway := false; !isGateway; isGateway, _ = m.Check() {
 			select {
 			case <-ctx.Done():
-				return nil
+				return
 			case <-m.changed:
 			}
 		}
@@ -153,10 +156,20 @@ func (m *Manager) runGateway(ctx context.Context) {
 		}
 		select {
 		case <-ctx.Done():
+			m.drain(&host)
 			return
 		case <-m.changed:
 		case <-time.After(time.Second): // For a failed update, and for settings whose changes the kernel does not report.
 		}
+	}
+}
+
+// drain moves the traffic to other gateways while this one still forwards, so that an orderly stop loses next to nothing.
+func (m *Manager) drain(host *hostState) {
+	if m.config.HasOtherGateway() {
+		m.config.SetServing(false)
+		_ = host.update(nil, true) // The routes also go with the device.
+		time.Sleep(drainTime)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
-	"go4.org/netipx"
 	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
@@ -51,30 +50,35 @@ func listNextHops(route *netlink.Route) []*netlink.NexthopInfo {
 	return []*netlink.NexthopInfo{{LinkIndex: route.LinkIndex, Flags: route.Flags}}
 }
 
-// loadProtectedAddresses returns what no guest may reach through the gateway: the unroutable ranges, configured, the host's own
-// addresses, and the underlay. That is the subnet of the tunnel address's device and, if the device is no uplink, its other routes.
-func loadProtectedAddresses(tunnelAddress netip.Addr, uplinkIndexes []int, configured []netip.Prefix) (*netipx.IPSet, error) {
-	var builder netipx.IPSetBuilder
-	for _, prefix := range slices.Concat(unroutableRanges, configured) {
-		builder.AddPrefix(prefix)
-	}
-	underlayIndex := -1
-	if link, err := netio.FindAddressLink(tunnelAddress); err == nil {
-		underlayIndex = link.Attrs().Index
-	}
-	isUnderlaySeparate := len(uplinkIndexes) > 0 && !slices.Contains(uplinkIndexes, underlayIndex)
-	err := netlink.RouteListFilteredIter(netlink.FAMILY_V4, new(netlink.Route), netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
-		destination, _ := netipx.FromStdIPNet(route.Dst)
-		isViaUnderlay := slices.ContainsFunc(listNextHops(&route), func(hop *netlink.NexthopInfo) bool { return hop.LinkIndex == underlayIndex })
-		isUnderlay := isViaUnderlay && (route.Scope == netlink.SCOPE_LINK || isUnderlaySeparate)
-		if destination.Bits() > 0 && (route.Table == unix.RT_TABLE_LOCAL || isUnderlay) {
-			builder.AddPrefix(destination)
-		}
-		return true
-	})
+// listRoutes returns the IPv4 routes of all tables.
+func listRoutes() ([]netlink.Route, error) {
+	routes, err := netlink.RouteListFiltered(netlink.FAMILY_V4, new(netlink.Route), netlink.RT_FILTER_TABLE)
 	// The change that interrupts a listing causes another one.
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return nil, fmt.Errorf("list routes: %w", err)
 	}
-	return builder.IPSet()
+	return routes, nil
+}
+
+func getDestination(route *netlink.Route) netip.Prefix {
+	destination, _ := netip.ParsePrefix(route.Dst.String()) // The library gives a default route 0.0.0.0/0.
+	return destination
+}
+
+// listProtectedPrefixes returns what no guest may reach through the gateway: the unroutable ranges, the host's own addresses,
+// and the underlay. That is the subnet of the tunnel address's device and, if the device is no uplink, its other routes.
+func listProtectedPrefixes(routes []netlink.Route, tunnelAddress netip.Addr, uplinkIndexes []int) []netip.Prefix {
+	prefixes, underlayIndex := slices.Clone(unroutableRanges), -1
+	if link, err := netio.FindAddressLink(tunnelAddress); err == nil {
+		underlayIndex = link.Attrs().Index
+	}
+	isUnderlaySeparate := len(uplinkIndexes) > 0 && !slices.Contains(uplinkIndexes, underlayIndex)
+	for _, route := range routes {
+		isViaUnderlay := slices.ContainsFunc(listNextHops(&route), func(hop *netlink.NexthopInfo) bool { return hop.LinkIndex == underlayIndex })
+		isUnderlay := isViaUnderlay && (route.Scope == netlink.SCOPE_LINK || isUnderlaySeparate)
+		if destination := getDestination(&route); destination.Bits() > 0 && (route.Table == unix.RT_TABLE_LOCAL || isUnderlay) {
+			prefixes = append(prefixes, destination)
+		}
+	}
+	return prefixes
 }

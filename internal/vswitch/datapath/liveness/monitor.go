@@ -109,11 +109,12 @@ func (m *Monitor) SetGateways(addresses []netio.Address) {
 func (m *Monitor) GetLiveGateways() []netio.Address { return *m.liveGateways.Load() }
 
 // CountGateways returns the number of gateways, and of those that did not forward at their last check.
+// None counts as failed once the host has stopped sending to gateways, because its checks have ended too.
 func (m *Monitor) CountGateways() (gatewayCount, failedCount int) {
 	m.mutex.Lock()
 	defer m.unlock()
 	for _, gateway := range m.gateways {
-		if !gateway.isLiveGateway() {
+		if _, isChecked := m.getNextAttemptTime(gateway, m.readClock()); isChecked && !gateway.isLiveGateway() {
 			failedCount++
 		}
 	}

@@ -168,8 +168,12 @@ func TestGatewayThatStopsServingTellsItsUsers(t *testing.T) {
 		require.Equal(t, addresses[1:], host.GetLiveGateways())
 
 		require.False(t, gateways[0].recordUser(host.address), "within notificationInterval")
-		time.Sleep(withdrawalTime)
+		_, failedCount := host.CountGateways()
+		require.Equal(t, 1, failedCount)
+		time.Sleep(2 * withdrawalTime)
 		require.False(t, gateways[0].recordUser(host.address), "after withdrawalTime")
+		_, failedCount = host.CountGateways()
+		require.Zero(t, failedCount, "an idle host reports no outdated result")
 	})
 }
 
