@@ -69,6 +69,8 @@ type Config struct {
 	SwitchNiceIncrement int
 	// SwitchProcessorCount is the GOMAXPROCS of each switch. The default is DefaultSwitchProcessorCount.
 	SwitchProcessorCount int
+	// TraceCollections makes each replica log its garbage collections.
+	TraceCollections bool
 	// ObserveSyncs records what the daemons have synced, which a simulated power loss requires. It slows every sync.
 	ObserveSyncs bool
 	// ReplicaCPUCount, if positive, gives the replicas that many CPUs of their own, as on real hosts.

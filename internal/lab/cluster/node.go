@@ -36,6 +36,7 @@ type Node struct {
 	endpoints      []*partition.Endpoint
 	fileSizeLimit  *unix.Rlimit
 	inheritedFiles []*os.File
+	starts         []processStart
 	// child is nil unless the node is expected to run.
 	child atomic.Pointer[process.Process]
 }
@@ -53,6 +54,7 @@ func (node *Node) Start() error {
 	if !node.IsLocal || node.IsRunning() {
 		return nil
 	}
+	node.recordStart()
 	child, err := node.startProcess(node.Arguments)
 	if err != nil {
 		return err

@@ -86,6 +86,9 @@ func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
 	replica.Arguments = append([]string{
 		"run", "--data-directory", replica.DataDirectory, "--monitoring-address", replica.MonitoringAddress.String(),
 	}, cluster.config.ReplicaArguments...)
+	if cluster.config.TraceCollections {
+		replica.Environment = []string{"GODEBUG=gctrace=1," + os.Getenv("GODEBUG")}
+	}
 	replica.PeerEndpoint = replica.addEndpoint(cluster.peerChannel, replica.PeerAddress)
 	replica.StreamEndpoint = replica.addEndpoint(cluster.streamChannel, replica.StreamAddress)
 	replica.statusClient, err = client.New(client.Config{

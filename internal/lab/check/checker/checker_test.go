@@ -444,6 +444,8 @@ func TestLatencyRunsFromScheduleToLastReachableSwitch(t *testing.T) {
 		f.Workload.Events[0].At = 90
 		f.addApplied(120, 2, history.AppliedDelta, serverHost)
 
+		f.BackgroundWork = []history.BackgroundWork{{Interval: newInterval(80, 95), Kind: history.WorkCollection}}
+
 		f.addPartition(150, 1000, serverHost)
 		f.addCommit(200, grant, clientHost)
 		f.addCommit(1100, grant, clientHost)
@@ -457,6 +459,8 @@ func TestLatencyRunsFromScheduleToLastReachableSwitch(t *testing.T) {
 	assert.EqualValues(t, 30, actual.LatencyByLabel["rule_delete"].Max)
 	assert.EqualValues(t, 3, actual.LatencyByLabel["rule_put"].Max)
 	assert.EqualValues(t, 300, actual.LatencyWithRejoins.Max)
+	assert.EqualValues(t, 30, actual.LatencyByBackgroundWork[history.WorkCollection].Max)
+	assert.Equal(t, 3, actual.LatencyByBackgroundWork[noBackgroundWork].Count)
 	assert.EqualValues(t, runMilliseconds-10_000, actual.Latency.Max, "a refused change counts until the end of the run")
 	assert.EqualValues(t, 401, actual.MaxCatchUp)
 	assert.Equal(t, 1, actual.TrueDifferenceEntryCount)

@@ -204,6 +204,7 @@ func (c *checker) summarizeLatencies(changes changeTimes) {
 		bySecond[second] = append(bySecond[second], latency)
 	}
 	c.report.Latency, c.report.LatencyByLabel = report.NewDistribution(all), byLabel.summarize()
+	c.compareBackgroundWork(changes)
 	for _, latencies := range bySecond {
 		c.report.LatencyBySecond = append(c.report.LatencyBySecond, report.NewDistribution(latencies))
 	}

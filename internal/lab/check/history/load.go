@@ -46,6 +46,7 @@ type History struct {
 	Counters        []Counters
 	Failures        []Failure
 	Memory          []Memory
+	BackgroundWork  []BackgroundWork
 
 	UnrecordedCommits []UnrecordedCommits
 
@@ -179,6 +180,7 @@ func (h *History) addRecords(data []byte, origin time.Duration) error {
 		appendRecord(&h.Counters, record.Counters, origin)
 		appendRecord(&h.Failures, record.Failure, origin)
 		appendRecord(&h.Memory, record.Memory, origin)
+		appendRecord(&h.BackgroundWork, record.BackgroundWork, origin)
 		appendRecord(&h.UnrecordedCommits, record.UnrecordedCommits, origin)
 	}
 	return nil

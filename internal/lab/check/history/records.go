@@ -298,6 +298,18 @@ type Memory struct {
 	MaxRSS    int           `json:"max_rss_bytes"`
 }
 
+// A BackgroundWork is a garbage collection of a replica, or its writing of a whole snapshot.
+type BackgroundWork struct {
+	Interval
+	Kind string `json:"kind"`
+}
+
+// Values of BackgroundWork.Kind.
+const (
+	WorkCollection = "collection"
+	WorkSnapshot   = "snapshot"
+)
+
 // Counters are the increases of one replica's metrics during an interval.
 type Counters struct {
 	Interval
@@ -336,6 +348,7 @@ type Record struct {
 	Counters       *Counters       `json:"counters,omitempty"`
 	Failure        *Failure        `json:"failure,omitempty"`
 	Memory         *Memory         `json:"memory,omitempty"`
+	BackgroundWork *BackgroundWork `json:"background_work,omitempty"`
 
 	UnrecordedCommits *UnrecordedCommits `json:"unrecorded_commits,omitempty"`
 }

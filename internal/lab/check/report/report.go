@@ -83,6 +83,8 @@ type Changes struct {
 	Latency        Distribution            `json:"enforcement_latency_ms"`
 	LatencyByLabel map[string]Distribution `json:"enforcement_latency_ms_by_label"`
 	LatencyBySpan  map[string]Distribution `json:"enforcement_latency_ms_by_span"`
+	// LatencyByBackgroundWork has the changes that were scheduled during a replica's "collection" or "snapshot", or "neither".
+	LatencyByBackgroundWork map[string]Distribution `json:"enforcement_latency_ms_by_background_work"`
 	// Spans divides the latency of each span class into phases. PeakSpans has only the changes of the workload's peak.
 	Spans                map[string]SpanClass `json:"span_classes"`
 	PeakSpans            map[string]SpanClass `json:"peak_span_classes,omitempty"`

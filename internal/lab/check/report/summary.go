@@ -28,6 +28,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 		writeDistributions(table, "  label ", map[string]Distribution{"apply": r.ApplyLatency})
 	}
 	writeDistributions(table, "  span ", r.LatencyBySpan)
+	writeDistributions(table, "  during ", r.LatencyByBackgroundWork)
 	writeDistributions(table, "  stage ", r.LatencyByStage)
 	writeDistributions(table, "", map[string]Distribution{"answer": r.AnswerLatency})
 	writeDistributions(table, "  answer ", r.AnswerLatencyByLabel)

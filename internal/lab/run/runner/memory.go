@@ -59,3 +59,20 @@ func readMemory(nodes []*cluster.Node) (sample history.Memory) {
 	}
 	return sample
 }
+
+// recordBackgroundWork records the garbage collections and snapshots of this shard's replicas.
+func (r *run) recordBackgroundWork() error {
+	for _, replica := range r.cluster.ListMembers() {
+		if !replica.IsLocal {
+			continue
+		}
+		works, err := replica.ListBackgroundWork()
+		if err != nil {
+			return err
+		}
+		for index := range works {
+			r.writer.AddRecord(history.Record{BackgroundWork: &works[index]})
+		}
+	}
+	return nil
+}

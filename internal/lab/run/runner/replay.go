@@ -106,7 +106,7 @@ func (r *run) replayWorkload(ctx context.Context) error {
 	})
 	err = group.Wait()
 	changeTimer.Stop()
-	return cmp.Or(context.Cause(ctx), err)
+	return cmp.Or(context.Cause(ctx), err, r.recordBackgroundWork())
 }
 
 // runTrafficAndFaults returns after the time of the last event, with no fault in force.

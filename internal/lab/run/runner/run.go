@@ -189,6 +189,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 			realCount++
 		}
 	}
+	config.TraceCollections = true
 	if r.cluster, err = cluster.Start(ctx, config); err != nil {
 		return err
 	}
