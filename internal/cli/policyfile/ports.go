@@ -95,20 +95,29 @@ func getLimits(port *client.Port) client.PortLimits {
 
 func (p *tenantPlanner) addPortUpdates(c *change[client.Port]) {
 	desired, current := &c.resource, c.current
-	// Only the first operation has a precondition, because it changes the port's version.
+	expectedVersion := &current.Version
+	addOperation := func(operation client.Operation) {
+		// Only the first operation has a precondition, because it changes the port's version.
+		operation.Name, operation.ExpectedVersion, expectedVersion = c.name, expectedVersion, nil
+		p.addOperation(c.source, operation)
+	}
 	update := client.Operation{
-		Type: client.OperationPortUpdate, Name: c.name, ExpectedVersion: &current.Version,
-		MAC: desired.MAC, IP: desired.IP, AdditionalIPs: append([]string{}, desired.AdditionalIPs...), Disabled: &desired.Disabled,
+		Type: client.OperationPortUpdate,
+		MAC:  desired.MAC, IP: desired.IP, AdditionalIPs: append([]string{}, desired.AdditionalIPs...), Disabled: &desired.Disabled,
 	}
 	if getLimits(desired) != getLimits(current) {
 		update.Limits = new(getLimits(desired))
 	}
-	p.addOperation(c.source, update)
-	if !slices.Equal(current.Groups, desired.Groups) {
-		groups := append([]string{}, desired.Groups...)
-		p.addOperation(c.source, client.Operation{Type: client.OperationPortRegroup, Name: c.name, Groups: groups})
+	isRegrouped, isMoved := !slices.Equal(current.Groups, desired.Groups), current.Host != desired.Host
+	isUpdated := update.Limits != nil || desired.MAC != current.MAC || desired.IP != current.IP || desired.Disabled != current.Disabled ||
+		!slices.Equal(desired.AdditionalIPs, current.AdditionalIPs)
+	if isUpdated || !isRegrouped && !isMoved {
+		addOperation(update)
 	}
-	if current.Host != desired.Host {
-		p.addOperation(c.source, client.Operation{Type: client.OperationPortMove, Name: c.name, Host: desired.Host})
+	if isRegrouped {
+		addOperation(client.Operation{Type: client.OperationPortRegroup, Groups: append([]string{}, desired.Groups...)})
+	}
+	if isMoved {
+		addOperation(client.Operation{Type: client.OperationPortMove, Host: desired.Host})
 	}
 }

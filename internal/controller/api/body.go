@@ -23,7 +23,7 @@ import (
 func (r *request) decodeBody(destination any) error {
 	maxSize := int64(maxAdministratorBodySize)
 	if r.actor.Role != client.RoleAdministrator {
-		maxSize = maxBodySize
+		maxSize = max(maxBodySize, r.raisedBodySize)
 	}
 	body, err := r.readBody(maxSize)
 	if err != nil {

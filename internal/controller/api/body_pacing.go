@@ -23,8 +23,10 @@ func (r *request) paceBodyBuffer(size, nextSize int64) error {
 	if size <= maxUnpacedBodySize || r.memoryPool != r.server.tenantMemory {
 		return nil
 	}
-	if err := r.server.bodyPacer.WaitN(r.Context(), int(nextSize)); err != nil {
-		return newProblem(codeOverloaded, "wait for a buffer of %d bytes: %v", nextSize, err)
+	for remaining := nextSize; remaining > 0; remaining -= maxBodySize {
+		if err := r.server.bodyPacer.WaitN(r.Context(), int(min(remaining, maxBodySize))); err != nil {
+			return newProblem(codeOverloaded, "wait for a buffer of %d bytes: %v", nextSize, err)
+		}
 	}
 	return nil
 }

@@ -32,7 +32,9 @@ const (
 
 	maxAdministratorBodySize = 32 << 20
 	maxBodySize              = 4 << 20
-	maxIdempotencyKeyLength  = 255
+	// A tenant may send maxBodySize for each portsPerMaxBody of its quota, so that one transaction can create or regroup all its ports.
+	portsPerMaxBody, maxRaisedBodySize = 20_000, 16 << 20
+	maxIdempotencyKeyLength            = 255
 	// bodySizePerObject derives the limit on the JSON objects in a body from the limit on its size.
 	bodySizePerObject = 64
 )
@@ -91,7 +93,9 @@ func (s *server) admitRequest(r *request) error {
 		r.memoryPool = s.operatorMemory
 	}
 	if r.isFromTenant() {
-		r.memoryPool, r.transactionRateLimit = s.tenantMemory, s.getTransactionRateLimit(r)
+		quota := s.getActorQuota(r)
+		r.memoryPool, r.transactionRateLimit = s.tenantMemory, cmp.Or(quota.ChangesPerSecond, s.TenantRateLimit)
+		r.raisedBodySize = min(maxBodySize*int64(quota.MaxPorts)/portsPerMaxBody, maxRaisedBodySize)
 		limit := s.getRequestRateLimit(r)
 		if !s.requestLimiter.Take(r.actor.TenantID, limit, 1) {
 			return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d requests per second", r.actor.TenantName, limit)
@@ -141,14 +145,13 @@ func (s *server) getRequestRateLimit(r *request) int {
 	return requestsPerTransaction * max(r.transactionRateLimit, s.TenantRateLimit)
 }
 
-func (s *server) getTransactionRateLimit(r *request) int {
-	var limit int
+func (s *server) getActorQuota(r *request) (quota client.Quota) {
 	s.Replica.ReadLocal(func(state *intent.State) {
 		if tenant, err := state.GetTenant(r.actor, r.actor.TenantName); err == nil {
-			limit = tenant.Quota.ChangesPerSecond
+			quota = tenant.Quota
 		}
 	})
-	return cmp.Or(limit, s.TenantRateLimit)
+	return quota
 }
 
 // reserveMemory adds size to the memory that r holds until it ends.

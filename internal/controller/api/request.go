@@ -31,8 +31,9 @@ type request struct {
 	isUnconfirmed bool
 	// hasCommitted means that the request has had an effect, so that no later error may be reported as a refusal.
 	hasCommitted bool
-	// transactionRateLimit is set for a tenant token.
+	// transactionRateLimit and raisedBodySize are set for a tenant token.
 	transactionRateLimit int
+	raisedBodySize       int64
 
 	// class is that of the handler's own work.
 	class      admission.Class
