@@ -2,6 +2,7 @@
 package console_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -159,4 +160,37 @@ func checkTraceForm(b *browser) {
 		})
 		b.waitForText(packet.expectedText)
 	}
+}
+
+func TestConsoleShowsEveryHostAndTenantOfALargeCluster(t *testing.T) {
+	const hostCount, tenantCount = 20_500, 5100 // Each exceeds one page.
+	b := startBrowser(t)
+	fabric := startCluster(t)
+	var operations []client.Operation
+	for index := range hostCount {
+		operations = append(operations, client.Operation{
+			Type: client.OperationHostCreate, Name: fmt.Sprintf("large-%05d", index), Rack: fmt.Sprint("large-", index/500),
+			TunnelAddress: fmt.Sprintf("127.9.%d.%d", index/250, index%250+1),
+		})
+	}
+	for index := range tenantCount {
+		operations = append(operations, client.Operation{Type: client.OperationTenantCreate, Tenant: fmt.Sprintf("tenant-%04d", index)})
+	}
+	_, err := fabric.Client.Commit(t.Context(), operations...)
+	require.NoError(t, err)
+	b.loadURL(fabric.GetURLs()[0])
+	b.signIn(fabric.Token)
+
+	b.clickElement("nav [href='#/hosts']")
+	b.waitForText("20,503 hosts by rack")
+	b.waitForElementCount(".summary .host", 43)
+	b.clickElement(".host[title^='large-40:']")
+	b.waitForText("Hosts of large-40", "500 hosts by rack")
+
+	b.clickElement("nav [href='#/tenants']")
+	b.clickElement("a[href*='after=tenant-4997']")
+	b.waitForText("Tenants of this page (102)", "tenant-4998")
+	b.setInput("[name=name]", "tenant-5090")
+	b.clickElement("[type=submit]")
+	b.waitForText("Tenants of this page (10)", "tenant-5090")
 }

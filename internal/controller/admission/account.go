@@ -106,6 +106,9 @@ type pacedAccount struct {
 	blocked []*Ticket
 }
 
+// isHeavy reports whether the paced requests alone exceed the share of a light account.
+func (a *pacedAccount) isHeavy(now instant) bool { return a.load.getDelay(now) > rateWindow }
+
 func (a *account) getPaced() *pacedAccount {
 	if a.paced == nil {
 		a.paced = new(pacedAccount)

@@ -37,6 +37,9 @@ const (
 	tenantBurst   = 50 * time.Millisecond
 	operatorBurst = 500 * time.Millisecond
 
+	// urgentOverdraft exceeds the pauses that the other small requests of flooding tenants cause.
+	urgentOverdraft = time.Second
+
 	// The longest pauses of a bucket. maxTenantPause is enough for the changes that waited for one request to reach their switches.
 	maxTenantPause = 250 * time.Millisecond
 	maxPause       = 5 * time.Second
@@ -52,7 +55,7 @@ type bucketKey struct {
 // A bucket is a token bucket with a start-time fair queue in front of it (Goyal, Vin and Cheng, SIGCOMM 1996).
 type bucket struct {
 	bucketKey
-	share meter
+	share *meter
 	// virtualTime is the start tag of the last admitted ticket.
 	virtualTime time.Duration
 	activeCost  time.Duration
@@ -60,11 +63,11 @@ type bucket struct {
 	timer       *time.Timer
 }
 
-func newBucket(key bucketKey) *bucket {
+func newBucket(key bucketKey, share *meter) *bucket {
 	isBefore := func(a, b *Ticket) bool {
 		return a.startTag < b.startTag || a.startTag == b.startTag && a.sequence < b.sequence
 	}
-	return &bucket{bucketKey: key, waiting: btree.NewBTreeGOptions(isBefore, btree.Options{NoLocks: true})}
+	return &bucket{bucketKey: key, share: share, waiting: btree.NewBTreeGOptions(isBefore, btree.Options{NoLocks: true})}
 }
 
 // getSlowdown returns the inverse of the bucket's share while floodingCount tenants flood. One such tenant keeps the usual
@@ -100,10 +103,14 @@ func (b *bucket) consumeShare(cost time.Duration, floodingCount int, now instant
 // getDelay returns the time until the bucket's share admits a request of owner. It is not positive if it does so now. An operator's
 // batch cannot wait, so one tenant's expensive changes in it must not get another's refused at once.
 func (b *bucket) getDelay(owner *pacedAccount, now instant) time.Duration {
-	if b.origin.IsOperator() && owner.load.getDelay(now) <= 0 {
-		return b.share.getDelay(now) - operatorBurst
+	switch delay := b.share.getDelay(now); {
+	case b.kind == bucketUrgent:
+		return delay - urgentOverdraft
+	case b.origin.IsOperator() && !owner.isHeavy(now):
+		return delay - operatorBurst
+	default:
+		return delay
 	}
-	return b.share.getDelay(now)
 }
 
 func (b *bucket) hasWindow(cost time.Duration) bool {

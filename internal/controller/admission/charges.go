@@ -38,7 +38,7 @@ func (q *FairQueue) AddCharge(charge Charge) (isPaced bool) {
 	}
 	q.addUsage(key, owner, charge.Cost, now)
 	cost, mean := getPacedCost(key, charge.Cost, isFlooding), owner.getMeanCost(charge.IsBulk)
-	admittedKind := selectBucketKind(*mean, isFlooding)
+	wasSmall := *mean <= LargeCost
 	*mean += (cost - *mean) / meanCostWeight
 
 	isLight := !isFlooding && cost <= LargeCost && owner.isLight(cost, now)
@@ -63,10 +63,11 @@ func (q *FairQueue) AddCharge(charge Charge) (isPaced bool) {
 		cost = charge.Cost
 	}
 	b.consumeShare(cost, q.flooding.count(now), now)
-	if !charge.IsBulk && admittedKind < b.kind { // Large requests among many small ones are admitted as small.
-		q.getBucket(key, admittedKind).consumeShare(cost, q.flooding.count(now), now)
+	// An urgent request, or a large one among many small ones, was admitted by the share of small requests.
+	if small := selectBucketKind(0, isFlooding); !charge.IsBulk && small != b.kind && (wasSmall || isFlooding && key.Class == ClassWrite) {
+		q.getBucket(key, small).consumeShare(min(cost, minStallCost), q.flooding.count(now), now)
 	}
-	q.recordLoad(key, paced, b, cost, now)
+	q.recordLoad(key, paced, cost, isFlooding, now)
 	return true
 }
 

@@ -26,13 +26,18 @@ const (
 // the share of time of all such requests together, and admits the account with the lowest virtual time first. A request is admitted
 // by its estimate, and its charge corrects that. The zero value is ready to use.
 type FairQueue struct {
+	// ReportFlooding, if set before the first use, is called about once a second for each tenant that floods this replica.
+	ReportFlooding func(tenant string)
+
 	mutex     sync.Mutex
 	startTime time.Time
 	accounts  recentTable[AccountKey, account]
 	// busiestAccounts has at least the accounts whose usage exceeds MinBusyShare.
-	busiestAccounts    map[AccountKey]*account
-	buckets            map[bucketKey]*bucket
-	flooding           floodingSet
+	busiestAccounts map[AccountKey]*account
+	buckets         map[bucketKey]*bucket
+	flooding        floodingSet
+	// totalShare meters the paced work of all tenants that do not flood.
+	totalShare         meter
 	totalCosts         [classCount]time.Duration
 	lastLightWriteTime instant
 	sequence           uint64
@@ -152,7 +157,11 @@ func (q *FairQueue) getBucket(key AccountKey, kind bucketKind) *bucket {
 		id.origin = OriginTenant
 	}
 	if q.buckets[id] == nil {
-		q.buckets[id] = newBucket(id)
+		share := new(meter)
+		if kind == bucketUrgent {
+			share = q.getBucket(key, bucketFloodingSmall).share
+		}
+		q.buckets[id] = newBucket(id, share)
 	}
 	return q.buckets[id]
 }
@@ -288,10 +297,9 @@ func (q *FairQueue) dispatchTickets(b *bucket, now instant) {
 		b.virtualTime, b.activeCost = max(b.virtualTime, t.startTag), b.activeCost+t.cost
 		paced := t.owner.paced
 		paced.waits.addDelay((now-t.queueTime)*waitSlowdown, 0, 2*rateWindow, now)
-		if b.kind == bucketUrgent { // Its charge, which every replica makes, does not tell that it was urgent.
+		if b.kind == bucketUrgent { // Its charge goes to the tag of another bucket.
 			paced.activeUrgentCount++
 			paced.finishTags[b.kind] += t.cost
-			b.consumeShare(t.cost, q.flooding.count(now), now)
 		}
 		t.decide(ticketAdmitted)
 	}

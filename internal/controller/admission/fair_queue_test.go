@@ -202,6 +202,33 @@ func TestFloodingTenantsShareLessAndRecover(t *testing.T) {
 	})
 }
 
+func TestTenantWithinTheShareOfEachBucketFloodsByTheirSum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reportCount atomic.Int64
+		fairQueue := FairQueue{ReportFlooding: func(string) { reportCount.Add(1) }}
+		chargeClasses := func(classes ...Class) {
+			for range 100 {
+				fairQueue.AddCharge(Charge{AccountKey: AccountKey{Tenant: "quiet"}, Cost: usualCost})
+				for _, class := range classes {
+					fairQueue.AddCharge(Charge{AccountKey: AccountKey{Tenant: "heavy", Class: class}, Cost: 15 * time.Millisecond})
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		chargeClasses(ClassPreparation)
+		fairQueue.AdoptFlooding("remote")
+		synctest.Wait()
+		require.False(t, fairQueue.IsFlooding("heavy"))
+		require.True(t, fairQueue.IsFlooding("remote"))
+		require.Zero(t, reportCount.Load(), "an adopted report is not repeated")
+
+		chargeClasses(ClassPreparation, ClassRead, ClassWrite)
+		require.True(t, fairQueue.IsFlooding("heavy"))
+		require.False(t, fairQueue.IsFlooding("quiet"))
+		require.EqualValues(t, 1, reportCount.Load())
+	})
+}
+
 func TestSendersThatAwaitEachResponseFlood(t *testing.T) {
 	for _, test := range []struct {
 		tenantCount int
@@ -411,7 +438,7 @@ func TestUrgentRequestsPassAClosedBucketWithinAShare(t *testing.T) {
 		"flood":                       {1, 8, usualCost, 0, 16, false},
 		"unforeseen stalls":           {1, 3, 2 * minStallCost, 1, 1, false},
 		"many tenants":                {100, 3, usualCost, 12, 23, false},
-		"retried revocations":         {1, 50, usualCost, 24, 170, true},
+		"retried revocations":         {1, 50, usualCost, 24, 185, true},
 		"revocations of many tenants": {100, 50, usualCost, 18, 23, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -425,6 +452,7 @@ func TestUrgentRequestsPassAClosedBucketWithinAShare(t *testing.T) {
 						fairQueue.AddCharge(Charge{AccountKey: keys[index], Cost: wideCost})
 					}
 				}
+				*fairQueue.getBucket(keys[0], bucketFloodingSmall).share = 0 // Only the bucket of large requests stays closed.
 				admittedCount := 0
 				for range test.rate * int(duration.Seconds()) {
 					for _, key := range keys {

@@ -3,16 +3,21 @@ package admission
 import (
 	"maps"
 	"time"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // A tenant floods while it asks for more than it can be served. Fair queueing alone would give it as much as any other tenant, and
 // would keep every bucket saturated. So its requests move to buckets whose shares shrink with the number of such tenants.
 
 const (
-	floodingPeriod = 10 * time.Second
-	// A bucket is contended while contendedAccountCount other accounts wait in it, or while its share is overdrawn by maxOverdraft.
+	floodingPeriod         = 10 * time.Second
+	floodingReportInterval = time.Second
+	// The tenants that do not flood may use 1/totalSlowdown of a core in all buckets together, and totalOverdraft of future time.
+	totalSlowdown  = 4
+	totalOverdraft = time.Second
+	// A bucket is contended while contendedAccountCount other accounts wait in it.
 	contendedAccountCount = 3
-	maxOverdraft          = time.Second
 	// An account is backlogged once it has waited in buckets during 1/waitSlowdown of the time.
 	waitSlowdown = 3
 	// A stall is a transaction that occupies the applier for over minStallCost. A tenant gets stallAllowance of them in stallWindow.
@@ -28,11 +33,14 @@ type floodingSet struct {
 
 func (s *floodingSet) contains(tenant string, now instant) bool { return s.endTimes[tenant] > now }
 
-func (s *floodingSet) add(tenant string, duration time.Duration, now instant) {
-	if s.count(now); s.endTimes == nil {
-		s.endTimes = map[string]instant{}
+// add returns false, and changes nothing, if it would extend the flooding by less than floodingReportInterval.
+func (s *floodingSet) add(tenant string, duration time.Duration, now instant) bool {
+	if now+duration-s.endTimes[tenant] < floodingReportInterval {
+		return false
 	}
-	s.endTimes[tenant] = max(s.endTimes[tenant], now+duration)
+	s.count(now)
+	collection.SetMapValue(&s.endTimes, tenant, now+duration)
+	return true
 }
 
 // count may include the tenants that have stopped flooding in the last second.
@@ -48,7 +56,20 @@ func (s *floodingSet) count(now instant) int {
 func (q *FairQueue) MarkFlooding(tenant string) {
 	now := q.lock()
 	defer q.mutex.Unlock()
+	q.markFlooding(tenant, floodingPeriod, now)
+}
+
+// AdoptFlooding records a call of ReportFlooding on another replica.
+func (q *FairQueue) AdoptFlooding(tenant string) {
+	now := q.lock()
+	defer q.mutex.Unlock()
 	q.flooding.add(tenant, floodingPeriod, now)
+}
+
+func (q *FairQueue) markFlooding(tenant string, duration time.Duration, now instant) {
+	if q.flooding.add(tenant, duration, now) && q.ReportFlooding != nil {
+		go q.ReportFlooding(tenant)
+	}
 }
 
 // IsFlooding reports whether the tenant's own tokens have recently sent more than they could be served.
@@ -65,10 +86,10 @@ func (q *FairQueue) detectFlooding(t *Ticket, b *bucket, isFlooding bool, now in
 	if t.request.Origin != OriginTenant || t.cost <= freeCost || b.kind == bucketUrgent {
 		return false
 	}
-	isRepeated := owner.pendingCosts[b.kind] > 0 || owner.load.getDelay(now) > 0
+	isRepeated := owner.pendingCosts[b.kind] > 0 || owner.isHeavy(now)
 	isBacklogged := (isFlooding || owner.waits.getDelay(now) > rateWindow) && b.getDelay(owner, now) > 0
 	if isBacklogged || !isFlooding && isRepeated && isContended(b, t.owner) {
-		q.flooding.add(t.request.Tenant, floodingPeriod, now)
+		q.markFlooding(t.request.Tenant, floodingPeriod, now)
 		return !isFlooding
 	}
 	return false
@@ -86,15 +107,16 @@ func isContended(b *bucket, owner *account) bool {
 	return len(others) == contendedAccountCount
 }
 
-// recordLoad makes a tenant flood that exceeds a bucket's share by itself, or keeps adding to one that is overdrawn. Requests
-// without a ticket, and those of other replicas, can do that.
-func (q *FairQueue) recordLoad(key AccountKey, owner *pacedAccount, b *bucket, cost time.Duration, now instant) {
-	previousDelay := owner.load.getDelay(now)
-	owner.load.addDelay(cost*bucketSlowdown, 0, 2*rateWindow, now)
-	isOverdrawing := b.kind == bucketSmall && b.share.getDelay(now) > maxOverdraft
-	if key.Origin == OriginTenant && (previousDelay > rateWindow || isOverdrawing) {
-		q.flooding.add(key.Tenant, floodingPeriod, now)
+// recordLoad makes a tenant flood that was already heavy, if the share of all buckets together is used up. Requests without a
+// ticket, and those of other replicas, count too.
+func (q *FairQueue) recordLoad(key AccountKey, owner *pacedAccount, cost time.Duration, isFlooding bool, now instant) {
+	if key.Origin == OriginTenant && !isFlooding {
+		if max(q.totalShare.getDelay(now), cost*totalSlowdown/2) > totalOverdraft && owner.isHeavy(now) {
+			q.markFlooding(key.Tenant, floodingPeriod, now)
+		}
+		q.totalShare.addDelay(cost*totalSlowdown, 0, 2*totalOverdraft, now)
 	}
+	owner.load.addDelay(cost*lightSlowdown, 0, 2*rateWindow, now)
 }
 
 // recordStall reports whether the tenant has exceeded its allowance. It then floods for 1,000 times the stall, which other
@@ -105,7 +127,7 @@ func (q *FairQueue) recordStall(tenant string, owner *pacedAccount, cost time.Du
 		owner.urgentStartTime = now + duration
 	}
 	if isExcessive = owner.stalls.getDelay(now) > stallWindow; isExcessive {
-		q.flooding.add(tenant, duration, now)
+		q.markFlooding(tenant, duration, now)
 	}
 	owner.stalls.addDelay(min(cost, stallAllowance)*(stallWindow/stallAllowance), 0, 2*stallWindow, now)
 	return isExcessive

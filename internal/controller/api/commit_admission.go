@@ -220,8 +220,12 @@ func (s *server) estimateBatch(r *request, transactions [][]client.Operation) (
 				continue
 			}
 			estimates[index] = r.estimateOperations(state, operations)
+			var write admission.NetworkWrite
+			if s.Replica.HasCongestion() {
+				write = r.describeNetworkWrite(state, operations)
+			}
 			var isAdmitted bool
-			if isAdmitted, isCongested[index] = s.congestion.TryAdmit(r.describeNetworkWrite(state, operations)); !isAdmitted {
+			if isAdmitted, isCongested[index] = s.congestion.TryAdmit(write); !isAdmitted {
 				refusals[index] = newCongestionProblem()
 			} else if refusal := budget.AdmitTransaction(operations); refusal != nil {
 				refusals[index] = convertError(refusal)

@@ -14,7 +14,7 @@ var growthOperations = []string{
 	client.OperationPeeringCreate, client.OperationPeeringRequest, client.OperationPeeringAccept,
 }
 
-// describeNetworkWrite names no network for a revocation, which congestion must not delay.
+// describeNetworkWrite names no network for a revocation, which congestion must not delay. It reads records.
 func (r *request) describeNetworkWrite(state *intent.State, operations []client.Operation) admission.NetworkWrite {
 	if intent.IsRevocation(operations) {
 		return admission.NetworkWrite{}
@@ -28,7 +28,9 @@ func (r *request) describeNetworkWrite(state *intent.State, operations []client.
 // waitForCongestion delays one transaction. A batch never waits, because its sender's other tenants would wait behind it.
 func (s *server) waitForCongestion(r *request, operations []client.Operation) error {
 	var write admission.NetworkWrite
-	s.Replica.ReadLocal(func(state *intent.State) { write = r.describeNetworkWrite(state, operations) })
+	if s.Replica.HasCongestion() {
+		s.Replica.ReadLocal(func(state *intent.State) { write = r.describeNetworkWrite(state, operations) })
+	}
 	if s.congestion.Wait(r.Context(), write) != nil {
 		return newCongestionProblem()
 	}

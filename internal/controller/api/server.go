@@ -107,6 +107,7 @@ func NewHandler(config Config) http.Handler {
 		waitUntilApplied: config.Replica.Consensus().WaitCurrent,
 	}
 	config.Replica.Transport().HandleCall(transport.KindStatus, s.answerStatusCall)
+	s.shareFloodingTenants()
 	metrics := newMetrics(config.Registerer, s.scheduler)
 	config.Registerer.MustRegister(usageCollector{s.fairQueue})
 	routes := s.listRoutes()

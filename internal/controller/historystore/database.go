@@ -62,7 +62,7 @@ func (d *database) open(fileSystem vfs.FS, directory string, cache *pebble.Cache
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.reportFailure(fmt.Errorf("%w: %v", errInconsistent, info)) },
 		},
 	}
-	options.Levels[0].BlockSize = blockSize
+	options.Levels[0].BlockSize, options.Experimental.SpanPolicyFunc = blockSize, splitTablesByPrefix
 	if d.DB, err = pebble.Open(directory, options); err != nil {
 		if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%w: %w", errInconsistent, err)
@@ -70,6 +70,14 @@ func (d *database) open(fileSystem vfs.FS, directory string, cache *pebble.Cache
 		return err
 	}
 	return d.loadExtents()
+}
+
+// splitTablesByPrefix keeps the fragments, which arrive in order, out of the tables that compactions of the index rewrite.
+func splitTablesByPrefix(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	if len(startKey) == 0 {
+		return pebble.SpanPolicy{}, newKey(prefixBounds), nil
+	}
+	return pebble.SpanPolicy{}, newKey(startKey[0] + 1), nil
 }
 
 // isDamage reports whether err shows that the files are damaged, rather than that the disk is failing.

@@ -27,8 +27,8 @@ var DefaultRetention = Retention{Duration: time.Hour, MinWindowSize: 192 << 20, 
 
 const (
 	archiveSizeDivisor = 8
-	// maxEvictionBatchSize bounds the memory of one write.
-	maxEvictionBatchSize = 1 << 20
+	// maxEvictionBatchSize bounds the memory of one write. Each write replaces the marker of every owner that it evicts from.
+	maxEvictionBatchSize = 16 << 20
 )
 
 // splitExtents returns the number of extents that precede the window, and the limit of the archive.
@@ -98,10 +98,15 @@ type evictionPass struct {
 	lastVersion      uint64
 	sizes            map[uint64]int64 // By owner, without those of deletedTenantIDs.
 	deletedTenantIDs map[uint64]bool
+	markerVersions   map[uint64]uint64 // By owner.
 }
 
 func (p *evictionPass) measureOwners() {
 	p.sizes, p.deletedTenantIDs = map[uint64]int64{}, map[uint64]bool{}
+	p.markerVersions = map[uint64]uint64{}
+	for key, value := range p.reader.iterateKeys(newKey(prefixExpiry), newKey(prefixExpiry+1), false) {
+		p.markerVersions[getTrailingNumber(key, 0)] = getTrailingNumber(value, 0)
+	}
 	for key := range p.reader.iterateKeys(newKey(prefixDeletion), newKey(prefixDeletion+1), false) {
 		if getTrailingNumber(key, 1) <= p.lastVersion {
 			p.deletedTenantIDs[getTrailingNumber(key, 0)] = true
@@ -119,8 +124,10 @@ func (p *evictionPass) evictFragments(share int64) error {
 	b, evictedVersions, previousVersion := p.newBatch(), map[uint64]uint64{}, uint64(0)
 	commitBatch := func() error {
 		for owner, version := range evictedVersions {
-			if version > p.reader.GetOwnerExpiredVersion(owner) { // A fetched marker can follow fragments that it covers.
+			if previous := p.markerVersions[owner]; version > previous { // A fetched marker can follow fragments that it covers.
+				b.deleteKey(newKey(prefixFragment, previous, owner))
 				b.addFragment(&storedpb.StoredFragment{Version: version, Owner: owner})
+				p.markerVersions[owner] = version
 			}
 		}
 		if p.reader.err != nil {
@@ -128,28 +135,20 @@ func (p *evictionPass) evictFragments(share int64) error {
 		}
 		return p.commitBatch(b)
 	}
-	markers := map[uint64]uint64{} // The version of each owner's marker, which its next eviction replaces.
 	for fragment := range p.reader.iterateFragments(0, p.lastVersion+1, false) {
 		if fragment.Version != previousVersion && b.Len() >= maxEvictionBatchSize {
 			if err := commitBatch(); err != nil {
 				return err
 			}
-			maps.Copy(markers, evictedVersions)
 			b, evictedVersions = p.newBatch(), map[uint64]uint64{}
 		}
 		previousVersion = fragment.Version
 		switch owner := fragment.Owner; {
 		case p.deletedTenantIDs[history.GetOwnerTenantID(owner)]:
 			b.deleteKey(newKey(prefixExpiry, owner))
-		case isMarker(fragment):
-			markers[owner] = fragment.Version
-			continue
-		case p.sizes[owner] > share:
+		case isMarker(fragment) && fragment.Version < p.markerVersions[owner]:
+		case !isMarker(fragment) && p.sizes[owner] > share:
 			p.sizes[owner] -= int64(fragment.SizeVT())
-			if version, exists := markers[owner]; exists {
-				b.deleteKey(newKey(prefixFragment, version, owner))
-				delete(markers, owner)
-			}
 			evictedVersions[owner] = fragment.Version
 		default:
 			continue

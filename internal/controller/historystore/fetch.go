@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
@@ -77,7 +79,7 @@ func (f *follower) requestPage(ctx context.Context, request *storedpb.HistoryPag
 		page = new(storedpb.HistoryPage)
 		response, err := f.config.CallPeer(ctx, name, record.AppendMessage(nil, request))
 		switch {
-		case err != nil || page.UnmarshalVT(response) != nil || !page.IsIncomplete && !isValidPage(page, request):
+		case err != nil || decodePage(response, page) != nil || !page.IsIncomplete && !isValidPage(page, request):
 			if mayRetry = true; name == f.fetch.peer && time.Until(f.fetch.deadline) > fetchTimeout/2 {
 				return nil, "", true // A change of the peer can restart the fetch.
 			}
@@ -89,6 +91,24 @@ func (f *follower) requestPage(ctx context.Context, request *storedpb.HistoryPag
 		}
 	}
 	return incomplete, incompletePeer, mayRetry
+}
+
+// These constructors fail only for invalid options.
+var (
+	pageEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	pageDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+)
+
+func encodePage(page *storedpb.HistoryPage) []byte {
+	return pageEncoder.EncodeAll(record.AppendMessage(nil, page), nil)
+}
+
+func decodePage(encoded []byte, page *storedpb.HistoryPage) error {
+	message, err := pageDecoder.DecodeAll(encoded, nil)
+	if err != nil {
+		return err
+	}
+	return page.UnmarshalVT(message)
 }
 
 func isValidPage(page *storedpb.HistoryPage, request *storedpb.HistoryPageRequest) bool {
@@ -110,7 +130,7 @@ func (s *Store) ServePage(encoded []byte) ([]byte, error) {
 		return nil, fmt.Errorf("this replica does not confirm the hash of version %d", request.AnchorVersion)
 	}
 	if errors.Is(s.status.Load().err, errFetching) {
-		return record.AppendMessage(nil, &storedpb.HistoryPage{IsIncomplete: true}), nil
+		return encodePage(&storedpb.HistoryPage{IsIncomplete: true}), nil
 	}
 	reader := s.NewReader(capture.Generation)
 	reader.Require(request.UntilVersion)
@@ -127,5 +147,5 @@ func (s *Store) ServePage(encoded []byte) ([]byte, error) {
 	if until := request.UntilVersion; page.Bounds.WindowStart > until { // Later markers may cover the requested versions.
 		page.Bounds = &storedpb.HistoryBounds{DiscardedVersion: until}
 	}
-	return record.AppendMessage(nil, page.HistoryPage), reader.Close()
+	return encodePage(page.HistoryPage), reader.Close()
 }

@@ -17,7 +17,7 @@ const (
 	writeInterval = 250 * time.Millisecond
 	// maxPageSize bounds a write or a response, unless it has a single version.
 	maxPageSize = 2 << 20
-	// The history leaves minFreeSize of its file system to the log, and its window takes at most 1/diskShareDivisor of what it could.
+	// The history leaves minFreeSize of its file system to the log, and each tier takes at most 1/diskShareDivisor of what it could.
 	minFreeSize      = 64 << 20
 	diskShareDivisor = 4
 )
@@ -83,8 +83,9 @@ func (f *follower) catchUp(ctx context.Context) error {
 	if err := f.appendTail(ctx, capture); err != nil || d.size < f.nextEvictionSize || ctx.Err() != nil {
 		return err
 	}
-	retention := f.config.Retention
-	retention.MaxWindowSize = min(retention.MaxWindowSize, int64(usage.AvailBytes+d.Metrics().DiskSpaceUsage())/diskShareDivisor)
+	retention, diskShare := f.config.Retention, int64(usage.AvailBytes+d.Metrics().DiskSpaceUsage())/diskShareDivisor
+	retention.MaxWindowSize = min(retention.MaxWindowSize, diskShare)
+	retention.ArchiveSize = min(retention.ArchiveSize, diskShare)
 	pauseSize, err := d.evictExcess(retention)
 	if err == nil {
 		f.nextEvictionSize = d.size + pauseSize

@@ -22,7 +22,9 @@ const (
 	// A failed database is opened again after minRetryInterval, which doubles with each further failure in a row.
 	minRetryInterval = 100 * time.Millisecond
 	maxRetryInterval = 5 * time.Minute
-	cacheSize        = 32 << 20 // It includes the memory tables.
+	// closeTimeout keeps a hung disk or a long compaction from delaying the end of the process.
+	closeTimeout = 2 * time.Second
+	cacheSize    = 32 << 20 // It includes the memory tables.
 )
 
 // A Capture is what a Store needs of the state at one version.
@@ -153,6 +155,8 @@ func (s *Store) runDatabase(ctx context.Context, cache *pebble.Cache) error {
 		f.database.close()
 		result <- err
 	}()
+	stopTimer := context.AfterFunc(ctx, func() { time.AfterFunc(closeTimeout, f.database.abandon) })
+	defer stopTimer()
 	select {
 	case err := <-result:
 		return err

@@ -63,7 +63,10 @@ func (s *State) NewBatchBudget(actor Actor) *BatchBudget {
 // AdmitTransaction returns nil, or the refusal of a transaction that belongs into a later batch. It admits the first one with a cost,
 // unless that needs a preparation, which only the first transaction of a payer gets.
 func (b *BatchBudget) AdmitTransaction(operations []apitypes.Operation) *Error {
-	cost := b.estimateTransaction(operations)
+	var cost impliedCost
+	if !b.skipOrdinaryChange(operations) {
+		cost = b.estimateTransaction(operations)
+	}
 	for index := range operations {
 		if descriptor := getDescriptor(&operations[index]); descriptor.level > Level3 && !b.isLevel3Result {
 			cost.recordCount += descriptor.estimateCost(b.state, b.actor, &operations[index]) / listItemsPerWrite
@@ -80,6 +83,31 @@ func (b *BatchBudget) AdmitTransaction(operations []apitypes.Operation) *Error {
 	b.totalCost = totalCost
 	collection.SetMapValue(&b.costsByPayer, payer, payerCost)
 	return nil
+}
+
+// skipOrdinaryChange reports whether a transaction is one change of a port or rule that has no implied cost, whatever its record
+// holds: its tenant is small, and has no peering. Most changes are, and reading their records would delay the applier.
+func (b *BatchBudget) skipOrdinaryChange(operations []apitypes.Operation) bool {
+	const maxSmallTableSize = 4 << 10
+	if b.isLevel3Result || len(operations) != 1 {
+		return false
+	}
+	operation := &operations[0]
+	if kind := getDescriptor(operation).kind; kind != portKind && kind != ruleKind {
+		return false
+	}
+	tenant, writes := b.findTenant(operation.Tenant), b.byTenant[operation.Tenant]
+	writes.tableSize += getAddedTableSize(operation)
+	if tenant.tableSize+writes.tableSize > maxSmallTableSize || tenant.peerings.Len()+writes.peeringCount > 0 ||
+		b.state.countNetworkVersions(tenant)+writes.networkCount >= networkVersionsPerRecord {
+		return false
+	}
+	// What later transactions of the batch assume of this one.
+	writes.ruleCount, writes.departureCount, writes.mayHaveMovedRule = writes.ruleCount+1, writes.departureCount+1, true
+	writes.maxPortItemCount = max(writes.maxPortItemCount, countListItems(operation))
+	writes.maxPortSize = max(writes.maxPortSize, getAddedTableSize(operation))
+	b.byTenant[operation.Tenant] = writes
+	return true
 }
 
 // needsPreparation reports whether one transaction indexes more than a whole batch may, including the lists in its operations.

@@ -115,7 +115,9 @@ func (e *nameEncoder) addHost(id uint64) {
 	if id == 0 {
 		return
 	}
-	if host := fallBackToDeleted(e, id, collection.GetValue(&e.getTables().hosts, id)); host != nil {
+	if index := e.hostsByID[id]; index != nil { // The write has just used it, whereas the tree misses the CPU cache.
+		e.addName(id, index.Name)
+	} else if host := fallBackToDeleted(e, id, collection.GetValue(&e.getTables().hosts, id)); host != nil {
 		e.addName(id, host.Name)
 	}
 }

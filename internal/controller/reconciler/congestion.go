@@ -80,6 +80,12 @@ func (r *Reconciler) IsCongested(networkID uint64) bool {
 	return local != nil && (*local)[networkID] || relayed != nil && (*relayed)[networkID]
 }
 
+// HasCongestion reports whether IsCongested may hold for any network. It takes no lock.
+func (r *Reconciler) HasCongestion() bool {
+	local, relayed := r.congestedNetworks.Load(), r.relayCongestion.Load()
+	return local != nil && len(*local) > 0 || relayed != nil && len(*relayed) > 0
+}
+
 // listCongestedNetworks omits those that only relays report.
 func (r *Reconciler) listCongestedNetworks() []uint64 {
 	if isCongested := r.congestedNetworks.Load(); isCongested != nil {

@@ -187,6 +187,9 @@ func (r *Replica) FairQueue() *admission.FairQueue { return &r.costs.fairQueue }
 // IsCongested reports whether a network changes faster than this replica can send the changes to its switches.
 func (r *Replica) IsCongested(networkID uint64) bool { return r.reconciler.IsCongested(networkID) }
 
+// HasCongestion reports whether IsCongested may hold for any network.
+func (r *Replica) HasCongestion() bool { return r.reconciler.HasCongestion() }
+
 // Transport returns the connection to the other replicas. Register handlers before Run.
 func (r *Replica) Transport() *transport.Transport { return r.transport }
 

@@ -45,7 +45,7 @@ const (
 	KindProbe
 	KindProbeEcho
 	KindPreparation
-	_ // Release 0.3.0 reports flooding tenants with this kind.
+	KindFloodingTenants
 	probeStream
 	KindLinkReport
 	KindHistory

@@ -26,10 +26,11 @@ export function setToken(token) {
  * @template Result
  * @param {string[]} path The components after /v1/.
  * @param {object} [body]
+ * @param {Record<string, string>} [query]
  * @returns {Promise<Result>}
  */
-export async function callApi(path, body) {
-  const response = await fetch(`/v1/${path.map(encodeURIComponent).join("/")}`, {
+export async function callApi(path, body, query) {
+  const response = await fetch(`/v1/${path.map(encodeURIComponent).join("/")}${query ? `?${new URLSearchParams(query)}` : ""}`, {
     method: body ? "POST" : "GET",
     headers: { Authorization: `Bearer ${getToken()}` },
     body: JSON.stringify(body),
@@ -43,11 +44,29 @@ export async function callApi(path, body) {
 }
 
 /**
- * Returns the first page of a list, which holds up to 20,000 items.
+ * Returns one page of a list.
+ * @template Item
+ * @param {string[]} path
+ * @param {Record<string, string>} [query]
+ * @returns {Promise<{items: Item[], next?: string}>}
+ */
+export function listPage(path, query) {
+  return callApi(path, undefined, query);
+}
+
+/**
+ * Returns all pages of a list.
  * @template Item
  * @param {string[]} path
  * @returns {Promise<Item[]>}
  */
 export async function listItems(path) {
-  return /** @type {{items: Item[]}} */ (await callApi(path)).items;
+  /** @type {{items: Item[], next?: string}} */
+  let page = await listPage(path);
+  let { items } = page;
+  while (page.next) {
+    page = await listPage(path, { after: page.next });
+    items = items.concat(page.items);
+  }
+  return items;
 }

@@ -7,6 +7,8 @@ import { createGatewaySections } from "./outside.js";
 import { createFilteredSection, createTable, getTableState } from "./table.js";
 
 const COUNTER_TIMEOUT_MS = 300;
+/** Beyond this many hosts, a square stands for a rack. */
+const MAX_HOST_SQUARES = 5000;
 const SLOW_LAG_MS = 100;
 /** The time within which a revocation must reach every reachable switch. */
 const OVERDUE_LAG_MS = 2000;
@@ -64,17 +66,19 @@ export function createHostLinks(port) {
 }
 
 /** @param {PageRequest} request */
-export async function renderHosts({ view }) {
+export async function renderHosts({ query, view }) {
   /** @type {HostStatus[]} */
-  const hosts = await listItems(["hosts"]);
+  const allHosts = await listItems(["hosts"]);
+  const rack = query.get("rack");
+  const hosts = rack === null ? allHosts : allHosts.filter((host) => getRackName(host) === rack);
   const lagging = hosts.filter((host) => host.fenced || !host.connected || (host.pending_ms ?? 0) > SLOW_LAG_MS)
     .sort((a, b) => (b.pending_ms ?? 0) - (a.pending_ms ?? 0));
   return [
-    createElement("h1", {}, "Hosts"),
+    createElement("h1", {}, rack === null ? "Hosts" : `Hosts of ${rack}`),
     createSection(`${formatNumber(hosts.length)} hosts by rack`,
       createLegend(HOST_STATES.map(([severity, label]) =>
         [severity, `${formatNumber(hosts.filter((host) => getHostSeverity(host) === severity).length)} ${label}`])),
-      createRacks(hosts)),
+      hosts.length > MAX_HOST_SQUARES && rack === null ? createRackSummary(hosts) : createRacks(hosts)),
     createSection("Lagging, disconnected or fenced", createTable(lagging, {
       Host: (host) => createLink("hosts", host.name),
       Rack: (host) => host.rack ?? "",
@@ -90,12 +94,37 @@ export async function renderHosts({ view }) {
   ];
 }
 
+/** @param {HostStatus} host */
+function getRackName(host) {
+  return host.rack ?? "no rack";
+}
+
+/**
+ * Shows each rack in the colour of its worst host, with a link to its hosts.
+ * @param {HostStatus[]} hosts
+ */
+function createRackSummary(hosts) {
+  /** @type {Severity[]} */
+  const severities = ["ok", "info", "neutral", "warning", "error"];
+  /** @type {Map<string, {hostCount: number, severityIndex: number}>} */
+  const summaries = new Map();
+  for (const host of hosts) {
+    const { hostCount, severityIndex } = summaries.get(getRackName(host)) ?? { hostCount: 0, severityIndex: 0 };
+    summaries.set(getRackName(host), { hostCount: hostCount + 1, severityIndex: Math.max(severityIndex, severities.indexOf(getHostSeverity(host))) });
+  }
+  const squares = [...summaries].sort(([a], [b]) => compareNames(a, b)).map(([rack, { hostCount, severityIndex }]) => createElement("a", {
+    href: `#/hosts?${new URLSearchParams({ rack })}`, class: `host ${severities[severityIndex]}`, title: `${rack}: ${formatNumber(hostCount)} hosts`,
+  }));
+  return createElement("div", { class: "rack summary" },
+    createNote("Each square is a rack, in the colour of its worst host."), createElement("div", {}, ...squares));
+}
+
 /** @param {HostStatus[]} hosts */
 function createRacks(hosts) {
   /** @type {Map<string, HTMLElement>} */
   const gridByRack = new Map();
   for (const host of hosts) {
-    const rack = host.rack ?? "no rack";
+    const rack = getRackName(host);
     const grid = gridByRack.get(rack) ?? createElement("div");
     gridByRack.set(rack, grid);
     const attributes = { class: `host ${getHostSeverity(host)}`, title: `${host.name}: ${describeHost(host)}` };

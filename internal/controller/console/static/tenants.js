@@ -1,20 +1,52 @@
 // The pages of all tenants, and of one tenant's networks, rules, ports and peerings.
 
-import { callApi, listItems } from "./api.js";
-import { createBadge, createElement, createLink } from "./dom.js";
+import { callApi, listPage } from "./api.js";
+import { createBadge, createElement, createField, createForm, createLink, createSection } from "./dom.js";
 import { compareNames, formatAddresses, formatNumber } from "./format.js";
 import { createHostLinks } from "./hosts.js";
 import { createPublicIPSection, describeOutside } from "./outside.js";
-import { createFilteredSection } from "./table.js";
+import { createFilteredSection, getTableState } from "./table.js";
 import { getTraceLocation } from "./trace.js";
 
+/** A longer list is shown in pages, or keeps the order of the API. */
+const MAX_SORTED_ROWS = 5000;
+
+/** @param {string} after */
+function getTenantsLocation(after) {
+  return `#/tenants?${new URLSearchParams({ after })}`;
+}
+
+/**
+ * Creates the controls of a list that has several pages.
+ * @param {ViewState} view
+ * @param {string | undefined} next
+ */
+function createPageSection(view, next) {
+  const state = getTableState(view, "Page");
+  const input = createElement("input", { name: "name", required: "", "aria-label": "Start of a name", value: state.filterText });
+  input.addEventListener("input", () => state.filterText = input.value);
+  // The page starts after a name that precedes every name with the given start.
+  const form = createForm("Go", [createField("Start of a name", input)], ({ name }) => {
+    const characters = [...name];
+    const previous = (characters.pop()?.codePointAt(0) ?? 1) - 1;
+    location.hash = getTenantsLocation(`${characters.join("")}${String.fromCodePoint(previous)}\u{10FFFF}`);
+  });
+  return createSection(`Pages of ${formatNumber(MAX_SORTED_ROWS)} tenants`, form, next ? createElement("a", { href: getTenantsLocation(next) }, "Next page") : "");
+}
+
 /** @param {PageRequest} request */
-export async function renderTenants({ view }) {
-  /** @type {Tenant[]} */
-  const tenants = await listItems(["tenants"]);
+export async function renderTenants({ query, view }) {
+  const after = query.get("after") ?? "";
+  /** @type {{items: Tenant[], next?: string}} */
+  const { items: tenants, next } = await listPage(["tenants"], { limit: String(MAX_SORTED_ROWS), ...after && { after } });
+  const isPaged = Boolean(after || next);
+  if (!isPaged) {
+    tenants.sort((a, b) => b.port_count - a.port_count);
+  }
   return [
     createElement("h1", {}, "Tenants"),
-    createFilteredSection(view, "Tenants by number of ports", tenants.sort((a, b) => b.port_count - a.port_count), {
+    isPaged ? createPageSection(view, next) : "",
+    createFilteredSection(view, isPaged ? "Tenants of this page" : "Tenants by number of ports", tenants, {
       Name: (tenant) => createLink("tenants", tenant.name),
       Networks: (tenant) => formatNumber(tenant.network_count),
       Ports: (tenant) => formatNumber(tenant.port_count),
@@ -28,7 +60,7 @@ export async function renderTenants({ view }) {
 export async function renderTenant({ identity, name, view }) {
   /** @type {Policy} */
   const policy = await callApi(["tenants", name, "policy"]);
-  for (const resources of [policy.networks, policy.ports]) {
+  for (const resources of [policy.networks, policy.ports].filter((list) => list.length <= MAX_SORTED_ROWS)) {
     resources.sort((a, b) => compareNames(a.name, b.name));
   }
   /** @type {Columns<Port>} */

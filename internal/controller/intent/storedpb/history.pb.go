@@ -932,6 +932,7 @@ func (x *HistoryPageRequest) GetAnchorHash() uint64 {
 	return 0
 }
 
+// A HistoryPage is sent compressed with zstd.
 type HistoryPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All retained fragments of the requested versions up to last_version, in key order.

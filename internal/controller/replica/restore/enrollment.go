@@ -15,15 +15,15 @@ func (r *Reporter) PrepareEnrollment(ctx context.Context, request *client.Enroll
 	former, proofErr := r.credentials.VerifyIdentityProof([]byte(request.SigningRequest))
 	var fault intent.MachineFault
 	var isRequired, isForgotten bool
-	r.replica.ReadLocal(func(state *intent.State) {
-		isRequired = state.IsRestoreHeld() &&
-			!slices.ContainsFunc(listMachines(state), func(machine namedMachine) bool {
-				return machine.name == request.Name && (machine.isUnregistered || r.tracker.IsHostConnected(machine.HostID))
-			})
-		if isRequired && proofErr == nil && former.Role == pki.RoleHost && former.Name == request.Name {
-			fault, isForgotten = state.BuildForgottenMachineFault(former.ID, former.Name, request.TunnelAddress)
-		}
+	r.replica.ReadLocal(func(state *intent.State) { isRequired = state.IsRestoreHeld() })
+	isRequired = isRequired && !slices.ContainsFunc(listMachines(r.replica), func(machine namedMachine) bool {
+		return machine.name == request.Name && (machine.isUnregistered || r.tracker.IsHostConnected(machine.HostID))
 	})
+	if isRequired && proofErr == nil && former.Role == pki.RoleHost && former.Name == request.Name {
+		r.replica.ReadLocal(func(state *intent.State) {
+			fault, isForgotten = state.BuildForgottenMachineFault(former.ID, former.Name, request.TunnelAddress)
+		})
+	}
 	switch {
 	case !isRequired:
 		return nil

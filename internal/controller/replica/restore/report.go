@@ -84,13 +84,10 @@ func (r *Reporter) CompareRestore(ctx context.Context, report *client.RestoreRep
 
 // compareMachines sets report.Hosts except for their rules. That list and both results have the same order.
 func (r *Reporter) compareMachines(ctx context.Context, report *client.RestoreReport) (machines []namedMachine, _ []hostTables, _ error) {
-	err := r.replica.Read(ctx, func(state *intent.State) error {
-		machines = listMachines(state)
-		return nil
-	})
-	if err != nil {
+	if err := r.replica.CheckReady(ctx); err != nil {
 		return nil, nil, err
 	}
+	machines = listMachines(r.replica)
 	collected, err := r.tables.getTables(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -121,15 +118,22 @@ func (r *Reporter) compareMachines(ctx context.Context, report *client.RestoreRe
 	return machines, tables, nil
 }
 
-func listMachines(state *intent.State) (machines []namedMachine) {
-	for host := range state.Hosts() {
+// listMachines copies and sorts the hosts without the state's lock.
+func listMachines(source *replica.Replica) (machines []namedMachine) {
+	var hosts *intent.HostSet
+	var unregistered []namedMachine
+	source.ReadLocal(func(state *intent.State) {
+		hosts = state.CaptureHosts()
+		for _, fault := range state.ListMachineFaults() {
+			if !state.IsRegistered(fault.Machine) && fault.Reason == intent.ReasonUnregistered {
+				unregistered = append(unregistered, namedMachine{Machine: fault.Machine, name: fault.HostName, isUnregistered: true})
+			}
+		}
+	})
+	for _, host := range hosts.ListByName() {
 		machines = append(machines, namedMachine{Machine: host.GetMachine(), name: host.Name})
 	}
-	for _, fault := range state.ListMachineFaults() {
-		if !state.IsRegistered(fault.Machine) && fault.Reason == intent.ReasonUnregistered {
-			machines = append(machines, namedMachine{Machine: fault.Machine, name: fault.HostName, isUnregistered: true})
-		}
-	}
+	machines = append(machines, unregistered...)
 	slices.SortStableFunc(machines, func(a, b namedMachine) int { return cmp.Compare(a.name, b.name) })
 	return machines
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/compiler"
@@ -23,13 +24,22 @@ func (r *Reporter) addRuleChanges(report *client.RestoreReport, tables []hostTab
 		}
 	}
 	uninstalled := diagnostics.SegmentMap{}
-	r.replica.ReadSegments(func(state *intent.State, compiled *compiler.Compiler) {
-		for network := range state.Networks() {
-			if !isInstalled[network.ID] && state.IsRestoreHeld() {
-				uninstalled[network.ID] = compiled.GetSegment(network.ID)
-			}
+	var networkIDs []uint64
+	r.replica.ReadLocal(func(state *intent.State) {
+		if state.IsRestoreHeld() {
+			networkIDs = slices.Collect(state.NetworkIDs())
 		}
 	})
+	const networksPerLock = 1000
+	for chunk := range slices.Chunk(slices.DeleteFunc(networkIDs, func(id uint64) bool { return isInstalled[id] }), networksPerLock) {
+		r.replica.ReadSegments(func(state *intent.State, compiled *compiler.Compiler) {
+			for _, networkID := range chunk {
+				if state.GetNetworkByID(networkID) != nil {
+					uninstalled[networkID] = compiled.GetSegment(networkID)
+				}
+			}
+		})
+	}
 	entries, err := r.switches.ListEntriesNotIn(uninstalled, nil)
 	report.AddedRules = listRuleNames(entries)
 	return err

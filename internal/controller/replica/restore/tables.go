@@ -57,14 +57,13 @@ func (c *tableCollector) run(ctx context.Context) {
 		case <-timer.C:
 		}
 		var machines []namedMachine
-		c.replica.ReadLocal(func(state *intent.State) {
-			if !state.IsRestoreHeld() {
-				tables = nil
-			}
-			if state.IsRestoreHeld() || result != nil {
-				machines = listMachines(state)
-			}
-		})
+		var isHeld bool
+		if c.replica.ReadLocal(func(state *intent.State) { isHeld = state.IsRestoreHeld() }); !isHeld {
+			tables = nil
+		}
+		if isHeld || result != nil {
+			machines = listMachines(c.replica)
+		}
 		tables = c.collectTables(ctx, machines, tables)
 		if result != nil {
 			result <- tables
