@@ -15,6 +15,7 @@ import (
 func TestQuotaOfPortsRaisesTheLimitOnABody(t *testing.T) {
 	testutil.Simulate(t, func(t *testing.T) {
 		f := newFixture(t)
+		f.commit(client.Operation{Type: client.OperationNetworkCreate, Tenant: "acme", Network: &client.Network{Name: "large", CIDR: "10.1.0.0/16"}})
 		tenant := f.NewClient(f.tokens[client.RoleTenant])
 		operations := make([]client.Operation, 1000) // Of 4 kB each.
 		groups := make([]string, 16)
@@ -22,7 +23,7 @@ func TestQuotaOfPortsRaisesTheLimitOnABody(t *testing.T) {
 			groups[index] = fmt.Sprint(strings.Repeat("g", 250), index)
 		}
 		for index := range operations {
-			port := &client.Port{Name: fmt.Sprint(strings.Repeat("p", 200), index), Network: "acme-network", Groups: groups}
+			port := &client.Port{Name: fmt.Sprint(strings.Repeat("p", 200), index), Network: "large", Groups: groups}
 			operations[index] = client.Operation{Type: client.OperationPortCreate, Tenant: "acme", Port: port}
 		}
 		_, err := tenant.Commit(t.Context(), operations...)
