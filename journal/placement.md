@@ -33,3 +33,7 @@ A voter has no lower limit of switches when relays exist. Three voters carry 30,
 
 A first run with three relays and 9,900 hosts still had 8 unrelated resyncs. Each of the five that were inspected was a switch on a voter that had declined its redirect, because it had
 moved within a minute, and that followed the next one during another fault. A switch now always follows a redirect from a voter to a relay.
+
+The next run had 2 of them in 20,004 resyncs. One switch had not followed the redirect right after its Hello, and was asked again a minute later, during a fault.
+The other returned to its relay 5 s after the rest, in place of one that had declined. So a voter repeats such a first redirect after 5 s, and returns end at a
+deficit of a 128th.

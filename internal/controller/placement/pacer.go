@@ -62,6 +62,13 @@ func (p *pacer[S]) mayRedirect(stream S) bool {
 	return p.updateTime.Sub(p.redirectTimes[stream]) >= retryInterval
 }
 
+// mayRepeatFirstRedirect reports whether a redirect right after the Hello has timed out. A switch that still dials the target ignores it.
+func (p *pacer[S]) mayRepeatFirstRedirect(stream S) bool {
+	_, helloTime := stream.GetOrigin()
+	redirectTime := p.redirectTimes[stream]
+	return redirectTime.Sub(helloTime) < redirectTimeout && p.updateTime.Sub(redirectTime) > redirectTimeout
+}
+
 func (p *pacer[S]) addRedirect(now time.Time, stream S, address string) {
 	if p.redirectTimes == nil {
 		p.redirectTimes = map[S]time.Time{}

@@ -25,6 +25,8 @@ const (
 	// minImbalance keeps a small fabric from moving switches at all.
 	minImbalance     = 8
 	toleranceDivisor = 8
+	// Returns end at a deficit of one in returnDivisor streams. Replacing a few declined ones would move switches seconds later.
+	returnDivisor = 128
 	// Each interval moves at most one in redirectDivisor of the difference between two replicas, apart from displaced switches.
 	redirectDivisor = 16
 	// One in headroomDivisor of a replica's capacity is left to the redirects of the other replicas.
@@ -113,7 +115,8 @@ func (p *Planner[S]) observePeers(now time.Time, view View) {
 			history.failureTime = now
 		}
 		deficit := view.Local.StreamCount - peer.StreamCount
-		history.isDepleted = !peer.IsRunning || deficit > getTolerance(view.Local.StreamCount) || history.isDepleted && deficit > minImbalance
+		awaitsReturns := history.isDepleted && deficit > max(minImbalance, view.Local.StreamCount/returnDivisor)
+		history.isDepleted = !peer.IsRunning || deficit > getTolerance(view.Local.StreamCount) || awaitsReturns
 		if !history.isDepleted {
 			history.balancedTime = now
 		}
@@ -141,7 +144,7 @@ func (p *Planner[S]) planEvacuation(now time.Time, relays []Replica, quota int, 
 		if relays = slices.DeleteFunc(relays, func(relay Replica) bool { return !relay.hasRoom() }); quota == 0 || len(relays) == 0 {
 			return
 		}
-		if p.mayRedirect(stream) {
+		if p.mayRedirect(stream) || p.mayRepeatFirstRedirect(stream) {
 			slices.SortFunc(relays, compareStreamCounts)
 			p.addRedirect(now, stream, relays[0].Address)
 			relays[0].StreamCount, quota = relays[0].StreamCount+1, quota-1

@@ -206,3 +206,31 @@ func TestRedirectsBackOffWhileTheyAreFollowedByLags(t *testing.T) {
 	}
 	require.InDelta(t, 7, episodeCount, 1)
 }
+
+func TestVoterRepeatsARedirectThatDirectlyFollowedTheHello(t *testing.T) {
+	f := newFleet(1, 1)
+	f.addSwitches(1, f.replicas[:1])
+	listSwitches(f.replicas...)[0].declines = true
+	f.advance(redirectTimeout + 2*Interval)
+	require.Equal(t, 2, f.redirectCount)
+	f.advance(retryInterval - time.Second)
+	require.Equal(t, 2, f.redirectCount)
+}
+
+func TestFewDeclinedReturnsCauseNoLaterRedirects(t *testing.T) {
+	f := newFleet(0, 2)
+	f.addSwitches(3100, f.replicas[:1])
+	f.addSwitches(2900, f.replicas[1:])
+	f.advance(time.Second)
+	failed := f.replicas[0]
+	for _, s := range listSwitches(failed)[2900:][:8] {
+		s.declines = true
+	}
+	f.stopReplica(failed, f.replicas)
+	f.advance(5 * time.Second)
+	failed.IsRunning = true
+	f.advance(7 * time.Second)
+	redirectCount := f.redirectCount
+	f.advance(30 * time.Second)
+	require.Equal(t, redirectCount, f.redirectCount)
+}
