@@ -30,6 +30,11 @@ func TestRecoveryBounds(t *testing.T) {
 		f.Workload.Criteria.MaxLatencyWithQuorum = 2000
 		addSlowChange(f, 100, latency)
 	}
+	addLateCatchUp := func(f *fixture, boundsStart workload.Milliseconds) {
+		f.Workload.Criteria.BoundsStart = boundsStart
+		f.addPartition(50, 1000, serverHost)
+		addSlowChange(f, 100, 6900)
+	}
 	addStatusRead := func(f *fixture, duration int, message string) {
 		f.Workload.Criteria.MaxStatusRead = 1000
 		f.StatusReads = []history.StatusRead{{Interval: newInterval(100, 100+duration), Replica: 1, Path: "/metrics", Error: message}}
@@ -68,6 +73,20 @@ func TestRecoveryBounds(t *testing.T) {
 			addBoundedChange(f, 4000)
 			f.Workload.Criteria.BoundsStart, f.Workload.Criteria.MaxPropagation = 200, 2000
 		}},
+		{name: "a slow change begins with the bounds", violated: criteria, build: func(f *fixture) {
+			addBoundedChange(f, 2001)
+			f.Workload.Criteria.BoundsStart = 100
+		}},
+		{name: "a slow status read precedes the bounds", build: func(f *fixture) {
+			addStatusRead(f, 1001, "")
+			f.Workload.Criteria.BoundsStart = 101
+		}},
+		{name: "a slow status read begins with the bounds", violated: criteria, build: func(f *fixture) {
+			addStatusRead(f, 1001, "")
+			f.Workload.Criteria.BoundsStart = 100
+		}},
+		{name: "a switch catches up late, but when the bounds start", build: func(f *fixture) { addLateCatchUp(f, 7000) }},
+		{name: "it catches up after that", violated: []string{CheckCatchUp}, build: func(f *fixture) { addLateCatchUp(f, 6999) }},
 		{name: "a slow change overlaps a loss of the quorum", build: func(f *fixture) {
 			addBoundedChange(f, 4000)
 			f.addReplicaDowntime(200, 3000, 1, workload.DiskKept)
