@@ -40,6 +40,7 @@ byte faultCount, helloCount;
 #define isStreaming(index) (replicas[index].link == Streaming)
 #define isOpen(index) (replicas[index].link == Greeted || isStreaming(index))
 #define isStarting(index) (replicas[index].link == Requested && !replicas[index].claimsStream || replicas[index].link == Admitted)
+#define isClaiming(index) (isWaiting(index) && replicas[index].claimsStream)
 #define isGreeted(index) (replicas[index].link == Greeted)
 #define isWaiting(index) (replicas[index].link == Requested || replicas[index].link == Deferred || replicas[index].link == Refused)
 #define servesCurrent(index) (isStreaming(index) && replicas[index].isCurrent)
@@ -123,6 +124,8 @@ end:
 #ifndef NO_RENEWAL_OF_DEFERRED_REQUESTS
   :: d_step { self.link == Deferred && !any(isOpen) -> self.link = Closed; self.claimsStream = false }
 #endif
+  :: d_step { self.link == Requested && !self.claimsStream && hasLeader && !any(isCurrentReplica) && any(isClaiming) ->
+       printf("> replica %d queues the switch, with is_cluster_lagging\n", _pid); closeOthers(false) }
   :: d_step { self.link == Admitted -> self.link = Greeted;
        printf("> Hello to replica %d\n", _pid);
        helloCount = helloCount + (self.claimsStream && self.isCurrent);

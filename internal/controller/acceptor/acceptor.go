@@ -9,7 +9,7 @@
 //     holds one.
 //   - Handshakes and resyncs compute on at most half of the processors, in the order of their priorities.
 //   - A switch that has a stream costs a replica that is not current no handshake and no resync. Nor does any switch that sends a
-//     request cost a replica that is starting.
+//     request cost a replica that is starting, unless all are.
 //   - A request is not authenticated. Besides its commit proof, which is, it affects only its own connection's turn.
 package acceptor
 
@@ -44,6 +44,11 @@ const (
 	// Refused switches are told to return retrySpacing apart, after between minRetryDelay and protocol.MaxRetryDelay.
 	retrySpacing  = 250 * time.Microsecond
 	minRetryDelay = 100 * time.Millisecond
+	// Each connection above maxUndelayedCount makes a deferred switch that has just started wait nextAttemptSpacing longer before it
+	// asks the next replica.
+	maxUndelayedCount   = 1500
+	nextAttemptSpacing  = 500 * time.Microsecond
+	maxNextAttemptDelay = time.Second
 	// Until the end of the startup, sampleBurstCount switches without an admission request are admitted at once, and then one per
 	// sampleInterval. Every connected switch is at most a few seconds behind, so their Hellos still expose a rollback of all replicas.
 	sampleBurstCount = 32
@@ -54,6 +59,8 @@ const (
 type Replica interface {
 	// GetStaleness returns what the replica's messages report as staleness.
 	GetStaleness() time.Duration
+	// IsClusterLagging returns that field of the replica's messages.
+	IsClusterLagging() bool
 	// ObserveCommitProof passes the proof of an unauthenticated sender to the replica's elections. It returns false if the proof
 	// has an effect that only a Hello can cause.
 	ObserveCommitProof(proof []byte) (isHandled bool)
@@ -222,6 +229,14 @@ func (a *Acceptor) GetStreamCapacity() int {
 	a.descriptors.mutex.Lock()
 	defer a.descriptors.mutex.Unlock()
 	return a.descriptors.getCapacity()
+}
+
+// getNextAttemptDelay keeps a cold start from costing each switch an attempt at every replica before they have a leader. The other
+// replicas get its commit proof as if it had started that much later.
+func (a *Acceptor) getNextAttemptDelay() time.Duration {
+	counts, _ := a.descriptors.getUsage()
+	waitingCount := counts[classUnidentified] + counts[classDeferred] + counts[classHandshake]
+	return min(time.Duration(max(0, waitingCount-maxUndelayedCount))*nextAttemptSpacing, maxNextAttemptDelay)
 }
 
 // scheduleRetry returns when a refused switch should dial this replica again. The more are refused, the longer each waits.

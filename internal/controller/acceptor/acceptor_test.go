@@ -39,9 +39,9 @@ type fixture struct {
 	address     string
 	credentials *pki.Credentials
 
-	staleness, descriptorLimit     atomic.Int64
-	knowsOutdatedTable, isStarting atomic.Bool
-	startupDone                    chan struct{}
+	staleness, descriptorLimit                       atomic.Int64
+	knowsOutdatedTable, isStarting, isClusterLagging atomic.Bool
+	startupDone                                      chan struct{}
 
 	mutex sync.Mutex
 	// proofs are those that the replica has observed, and admittedIDs the hosts in the order of their handshakes.
@@ -94,6 +94,8 @@ func (f *fixture) serveConnection(c *Connection) {
 }
 
 func (f *fixture) GetStaleness() time.Duration { return time.Duration(f.staleness.Load()) }
+
+func (f *fixture) IsClusterLagging() bool { return f.isClusterLagging.Load() }
 
 func (f *fixture) ObserveCommitProof(proof []byte) bool {
 	f.mutex.Lock()
@@ -208,6 +210,21 @@ func TestHandshakesRunByPriority(t *testing.T) {
 		time.Sleep(2 * deliveryTime)
 		require.Equal(t, []uint64{2, 3, 0, 4, 5, 6}, f.listAdmitted())
 		require.Equal(t, [classCount]int{classStandby: 1, classStream: 5}, f.getCounts())
+	})
+}
+
+func TestQueuedSwitchWithoutAStreamIsToldRepeatedlyThatAllReplicasLag(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fixture) {
+		f.holdOnlySlot()
+		f.isClusterLagging.Store(true)
+		first, second := f.startClient(new(protocol.AdmissionRequest)), f.startClient(&protocol.AdmissionRequest{HasStream: true})
+		time.Sleep(deliveryTime + statusInterval)
+		f.isClusterLagging.Store(false)
+		time.Sleep(statusInterval)
+		require.Len(t, first.statuses, 2)
+		require.True(t, (<-first.statuses).IsClusterLagging)
+		require.Len(t, second.statuses, 1)
+		require.False(t, (<-second.statuses).IsClusterLagging)
 	})
 }
 

@@ -21,6 +21,8 @@ const (
 	maxQueueDelay = 5 * time.Second
 	// A queued switch gets a status after statusDelay, so that it does not take the replica for paused.
 	statusDelay = 100 * time.Millisecond
+	// While all replicas lag, a status every statusInterval keeps it from joining another queue.
+	statusInterval = 1500 * time.Millisecond
 	// A deferred request is judged again after firstReviewDelay, and then after twice the previous delay.
 	firstReviewDelay = 500 * time.Millisecond
 	// minStalenessGain is by how much a replica that lags must be ahead of a switch's own replica to take that switch.
@@ -253,7 +255,10 @@ func (h *handshakeConnection) beginDeferral() error {
 	}
 	certificate, err := h.connection.acceptor.config.TLS.GetCertificate(nil)
 	if err == nil {
-		h.sendStatus(&protocol.AdmissionStatus{IsDeferred: true, ReplicaId: []byte(protocol.GetReplicaID(certificate.Leaf))})
+		h.sendStatus(&protocol.AdmissionStatus{
+			IsDeferred: true, ReplicaId: []byte(protocol.GetReplicaID(certificate.Leaf)),
+			RetryMilliseconds: uint32(h.connection.acceptor.getNextAttemptDelay().Milliseconds()),
+		})
 	}
 	return err
 }
@@ -274,10 +279,7 @@ func (h *handshakeConnection) getPriority() Priority {
 func (h *handshakeConnection) waitForSlot() error {
 	c := h.connection
 	granted, timeout := c.slot.request(h.getPriority()), time.After(maxQueueDelay)
-	var statusTimeout <-chan time.Time
-	if !h.hasSentStatus {
-		statusTimeout = time.After(statusDelay)
-	}
+	statusTimeout := time.After(statusDelay)
 	for granted != nil {
 		select {
 		case <-granted:
@@ -287,7 +289,11 @@ func (h *handshakeConnection) waitForSlot() error {
 		case <-h.ctx.Done():
 			return context.Cause(h.ctx)
 		case <-statusTimeout:
-			h.sendStatus(new(protocol.AdmissionStatus))
+			isClusterLagging := !h.request.GetHasStream() && c.acceptor.config.Replica.IsClusterLagging()
+			if isClusterLagging || !h.hasSentStatus {
+				h.sendStatus(&protocol.AdmissionStatus{IsClusterLagging: isClusterLagging})
+			}
+			statusTimeout = time.After(statusInterval)
 		case <-timeout:
 			if c.isAbandoned() {
 				return errAbandoned

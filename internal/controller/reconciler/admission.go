@@ -179,7 +179,7 @@ func (s *session) attachToTarget(installedVersion uint64) (target Target, logs [
 			if err := s.reportCopy(); err != nil { // Another installation can connect during the probe.
 				return err
 			}
-			err := source.ReadTarget(s.host.ID, func(current Target) error {
+			err := s.readTargetWithPermit(func(current Target) error {
 				target = current
 				if target.Version < minVersion {
 					return errAhead
@@ -210,6 +210,15 @@ func (s *session) attachToTarget(installedVersion uint64) (target Target, logs [
 		err = attach(0)
 	}
 	return target, logs, err
+}
+
+// readTargetWithPermit bounds the readers of the state's lock. Thousands of Hellos can await the same confirmation.
+func (s *session) readTargetWithPermit(read func(Target) error) error {
+	if err := s.acquirePermit(); err != nil {
+		return err
+	}
+	defer s.accepted.Permit.Release()
+	return s.reconciler.config.Source.ReadTarget(s.host.ID, read)
 }
 
 // attachSession needs a contactVersion that follows the host's last enrollment. A Hello can be delayed past an enrollment, and the

@@ -27,6 +27,9 @@ func (r *Reconciler) hasLagged() bool {
 	return r.acceptor.HasLagged(lagMemoryFactor * r.getFailoverDelay())
 }
 
+// IsClusterLagging reports whether this replica has a leader, and lags together with all replicas that it hears.
+func (r *Reconciler) IsClusterLagging() bool { return r.isClusterLagging.Load() }
+
 // updateLag decides whether this replica's switches should stay although it lags. Without a leader they must ask the other
 // replicas, which need their commit proofs.
 func (r *Reconciler) updateLag() {

@@ -12,12 +12,13 @@ const (
 )
 
 // isStarting reports whether the replica has never been current, and either has a leader or still expects one soon.
-// A voter's start lasts longer while relays run.
+// A voter's start lasts longer while relays run. While all replicas load their states, none would serve a switch sooner, and
+// handshakes that waited would compete with the first commits.
 func (r *Replica) isStarting() bool {
 	if r.awaitsRelays() {
 		return true
 	}
-	if !r.node.GetConfirmedTime().IsZero() {
+	if !r.node.GetConfirmedTime().IsZero() || r.reconciler.IsClusterLagging() {
 		return false
 	}
 	select {

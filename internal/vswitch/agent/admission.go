@@ -70,7 +70,7 @@ func (a *Agent) completeHandshake(s *stream, isStandby bool) error {
 }
 
 // recordStatus gives a current replica that has queued the switch busyHedgeDelay. Any other must be followed by the next at once,
-// because each replica without a quorum needs the switch's commit proof.
+// because each replica without a leader needs the switch's commit proof. No replica can rely on that of a switch that has just started.
 func (s *replicaSet) recordStatus(current *stream, status *protocol.AdmissionStatus) {
 	now := time.Now()
 	current.recordAnswer(now)
@@ -83,6 +83,14 @@ func (s *replicaSet) recordStatus(current *stream, status *protocol.AdmissionSta
 		s.recordProgress(current)
 	case status.IsDeferred:
 		s.identifyReplica(current, string(status.ReplicaId))
+		if s.confirmedTime.IsZero() {
+			s.scheduleAttempt(status.GetRetryDelay())
+		} else {
+			s.scheduleAttempt(0)
+		}
+	case status.IsClusterLagging:
+		current.isClusterLagging, s.hedgeTime = true, now.Add(busyHedgeDelay)
+		s.closeWaitingAttempts(current)
 		s.scheduleAttempt(0)
 	case !status.IsFresh():
 		s.scheduleAttempt(0)

@@ -180,6 +180,40 @@ func TestSwitchCompletesOneHandshakeWithReplicasThatStartTogether(t *testing.T) 
 	})
 }
 
+func TestSwitchWaitsInOneQueueWhileAllReplicasLoad(t *testing.T) {
+	runWithReplicas(t, true, func(t *testing.T, h *harness) {
+		h.setAllModes(modeStarting)
+		h.startAgent(t)
+		h.advanceClock(time.Second)
+		require.Equal(t, 3, h.pendingHandshakeCount)
+		h.setAllModes(modeLoading)
+		h.advanceClock(20 * time.Second)
+		require.Equal(t, 1, h.pendingHandshakeCount)
+		require.Equal(t, 3, h.dialCount)
+		h.setAllModes(modeStarting) // Without a leader, each replica needs the commit proof again.
+		h.advanceClock(2 * busyHedgeDelay)
+		require.Equal(t, 3, h.pendingHandshakeCount)
+	})
+}
+
+func TestOnlyASwitchThatHasJustStartedDelaysItsNextAttempt(t *testing.T) {
+	runWithReplicas(t, true, func(t *testing.T, h *harness) {
+		h.setAllModes(modeCrowded)
+		h.startAgent(t)
+		h.advanceClock(time.Second / 2)
+		require.Equal(t, 1, h.pendingHandshakeCount)
+		h.advanceClock(2 * time.Second)
+		require.Equal(t, 3, h.pendingHandshakeCount)
+		h.setAllModes(modeHealthy)
+		h.advanceClock(time.Second)
+		h.setAllModes(modeStopped)
+		h.advanceClock(2 * replicaTick)
+		h.setAllModes(modeCrowded)
+		h.advanceClock(time.Second)
+		require.Equal(t, 3, h.pendingHandshakeCount)
+	})
+}
+
 func TestRedirectCostsOneHandshakeAndIsNotRepeatedSoon(t *testing.T) {
 	for index := range 2 {
 		runWithReplicas(t, true, func(t *testing.T, h *harness) {

@@ -36,6 +36,8 @@ const (
 	modeFull                    // Refuses each admission request.
 	modeStarting                // Defers every admission request.
 	modeBusy                    // Is current, and queues each handshake.
+	modeCrowded                 // Is modeStarting with thousands of other switches.
+	modeLoading                 // Has a leader, lags like all others, and queues each handshake.
 )
 
 const (
@@ -121,7 +123,7 @@ func (c *fakeConnection) CompleteHandshake(request *protocol.AdmissionRequest, h
 		h.runLocked(func() { h.pendingHandshakeCount++ })
 		defer h.runLocked(func() { h.pendingHandshakeCount-- })
 	}
-	startTime := time.Now()
+	startTime, previousMode := time.Now(), modeHealthy
 	for statusTime := startTime; c.ctx.Err() == nil; waitForTick(c.ctx) {
 		var mode replicaMode
 		h.runLocked(func() {
@@ -131,12 +133,15 @@ func (c *fakeConnection) CompleteHandshake(request *protocol.AdmissionRequest, h
 				recordRequest()
 			}
 		})
+		if mode == modeLoading && previousMode != mode {
+			statusTime, previousMode = time.Now(), mode
+		}
 		switch {
 		case mode == modeStopped:
 			return syscall.ECONNRESET
 		case mode == modeFull:
 			return &protocol.RefusalError{Reason: "descriptors", RetryDelay: refusalRetryDelay}
-		case mode != modePaused && mode != modeBusy && mode != modeStarting && (mode != modeStale || !request.HasStream):
+		case mode != modePaused && mode < modeStarting && (mode != modeStale || !request.HasStream):
 			if statusTime.After(startTime) && handleStatus(&protocol.AdmissionStatus{IsAdmitted: true}) != nil {
 				return c.ctx.Err()
 			}
@@ -146,9 +151,16 @@ func (c *fakeConnection) CompleteHandshake(request *protocol.AdmissionRequest, h
 		case mode == modeBusy:
 			statusTime = time.Now().Add(time.Hour)
 			_ = handleStatus(new(protocol.AdmissionStatus))
+		case mode == modeLoading:
+			statusTime = time.Now().Add(time.Second)
+			_ = handleStatus(&protocol.AdmissionStatus{StalenessMilliseconds: 60_000, IsClusterLagging: !request.HasStream})
 		default:
-			statusTime = time.Now().Add(time.Hour)
-			_ = handleStatus(&protocol.AdmissionStatus{StalenessMilliseconds: 60_000, IsDeferred: true, ReplicaId: []byte(c.replicaID)})
+			status := &protocol.AdmissionStatus{StalenessMilliseconds: 60_000, IsDeferred: true, ReplicaId: []byte(c.replicaID)}
+			if mode == modeCrowded {
+				status.RetryMilliseconds = 1000
+			}
+			statusTime, previousMode = time.Now().Add(time.Hour), mode
+			_ = handleStatus(status)
 		}
 	}
 	return c.ctx.Err()

@@ -45,6 +45,11 @@ func (r *AdmissionRequest) GetStaleness() time.Duration { return toDuration(r.St
 // IsFresh reports whether a message with the status's staleness would keep a switch at the replica.
 func (s *AdmissionStatus) IsFresh() bool { return toDuration(s.StalenessMilliseconds) < StalenessLimit }
 
+// GetRetryDelay returns retry_milliseconds, up to MaxRetryDelay.
+func (s *AdmissionStatus) GetRetryDelay() time.Duration {
+	return min(toDuration(s.RetryMilliseconds), MaxRetryDelay)
+}
+
 // GetReplicaID identifies the holder of a replica certificate. It does not use the name, which a restored cluster's replica can
 // share with a former one.
 func GetReplicaID(certificate *x509.Certificate) string {
@@ -138,7 +143,7 @@ func (f *statusFilter) readStatus(frameSize int) error {
 		return fmt.Errorf("read admission status of size=%d: %w", frameSize, err)
 	}
 	if status.Refusal != "" {
-		return &RefusalError{status.Refusal, min(toDuration(status.RetryMilliseconds), MaxRetryDelay)}
+		return &RefusalError{status.Refusal, status.GetRetryDelay()}
 	}
 	if err := f.handleStatus(status); err != nil {
 		return err

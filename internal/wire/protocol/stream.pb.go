@@ -586,14 +586,16 @@ type AdmissionStatus struct {
 	IsDeferred bool `protobuf:"varint,2,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	// If set, the replica closes the connection for this reason.
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// With refusal: when to dial this replica again.
+	// With refusal: when to dial this replica again. With is_deferred: when a switch that has just started may ask the next replica.
 	RetryMilliseconds uint32 `protobuf:"varint,4,opt,name=retry_milliseconds,json=retryMilliseconds,proto3" json:"retry_milliseconds,omitempty"`
 	// With is_deferred: the result of GetReplicaID, by which a switch behind a proxy notices a second connection to one replica.
 	ReplicaId []byte `protobuf:"bytes,5,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// Set if the handshake follows. It is sent only after another status.
-	IsAdmitted    bool `protobuf:"varint,6,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAdmitted bool `protobuf:"varint,6,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	// As in a ReplicaMessage, for a queued switch without a stream. It closes its other attempts, and the status is repeated.
+	IsClusterLagging bool `protobuf:"varint,7,opt,name=is_cluster_lagging,json=isClusterLagging,proto3" json:"is_cluster_lagging,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdmissionStatus) Reset() {
@@ -664,6 +666,13 @@ func (x *AdmissionStatus) GetReplicaId() []byte {
 func (x *AdmissionStatus) GetIsAdmitted() bool {
 	if x != nil {
 		return x.IsAdmitted
+	}
+	return false
+}
+
+func (x *AdmissionStatus) GetIsClusterLagging() bool {
+	if x != nil {
+		return x.IsClusterLagging
 	}
 	return false
 }
@@ -2290,7 +2299,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"is_standby\x18\x06 \x01(\bR\tisStandby\x12\x1d\n" +
 	"\n" +
 	"has_stream\x18\a \x01(\bR\thasStream\x125\n" +
-	"\x16staleness_milliseconds\x18\b \x01(\rR\x15stalenessMilliseconds\"\xf2\x01\n" +
+	"\x16staleness_milliseconds\x18\b \x01(\rR\x15stalenessMilliseconds\"\xa0\x02\n" +
 	"\x0fAdmissionStatus\x125\n" +
 	"\x16staleness_milliseconds\x18\x01 \x01(\rR\x15stalenessMilliseconds\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +
@@ -2300,7 +2309,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x05 \x01(\fR\treplicaId\x12\x1f\n" +
 	"\vis_admitted\x18\x06 \x01(\bR\n" +
-	"isAdmitted\"\xf3\x05\n" +
+	"isAdmitted\x12,\n" +
+	"\x12is_cluster_lagging\x18\a \x01(\bR\x10isClusterLagging\"\xf3\x05\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14entry_format_version\x18\x02 \x01(\rR\x12entryFormatVersion\x12#\n" +

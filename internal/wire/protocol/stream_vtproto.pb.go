@@ -543,6 +543,16 @@ func (m *AdmissionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsClusterLagging {
+		i--
+		if m.IsClusterLagging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsAdmitted {
 		i--
 		if m.IsAdmitted {
@@ -2159,6 +2169,9 @@ func (m *AdmissionStatus) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsAdmitted {
+		n += 2
+	}
+	if m.IsClusterLagging {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4240,6 +4253,26 @@ func (m *AdmissionStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAdmitted = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClusterLagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClusterLagging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
