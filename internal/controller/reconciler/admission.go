@@ -239,6 +239,7 @@ func (d *shard) attachSession(s *session, target Target, logs []*updatelog.Log, 
 		d.closeSession(previous, errReplaced)
 	}
 	d.attached[s.host.ID] = s
+	d.scheduler.setSessionCount(len(d.attached))
 	d.reconciler.metrics.switches.Inc()
 	d.version, d.commitProof = target.Version, target.CommitProof
 	s.sentVersion, s.contactVersion = target.Version, contactVersion

@@ -12,6 +12,8 @@ const (
 	// The smallest numbers of nearby switches with a delta in flight: of the wide classes, and of the narrow ones before classWide.
 	wideWindowSize   = 16 / shardCount
 	narrowWindowSize = 48 / shardCount
+	// The narrow window also has a slot for every sessionsPerNarrowSlot sessions, because their number sets the rate of narrow deltas.
+	sessionsPerNarrowSlot = 50
 	// A delta of classPaced is sent only within the first pacedWindowSize slots of the wide window. Once due, it counts as wide.
 	pacedWindowSize = 4 / shardCount
 	// Narrow deltas that have waited for overloadDelay show an overload. An older wide delta then takes their slot, except at
@@ -123,6 +125,11 @@ func newScheduler() *scheduler {
 	}
 	c.retryTimer = time.AfterFunc(retryInterval, c.signalSender)
 	return c
+}
+
+// setSessionCount follows each change of the shard's attached sessions.
+func (c *scheduler) setSessionCount(count int) {
+	c.narrowWindow.setMinSlotCount(max(narrowWindowSize, count/sessionsPerNarrowSlot))
 }
 
 func (c *scheduler) requestDelta(s *session, class deltaClass, now time.Time) {

@@ -117,6 +117,7 @@ func (d *shard) closeSession(s *session, cause error) {
 		status.isClosed = d.recordStreamEnd(s, cause)
 		d.setStatus(s, status)
 		delete(d.attached, s.host.ID)
+		d.scheduler.setSessionCount(len(d.attached))
 		d.cursors.Unsubscribe(s.host.ID)
 		d.reconciler.metrics.switches.Dec()
 	case attached == nil && errors.Is(cause, errCertificateExpired):

@@ -42,6 +42,11 @@ func newWindow(minSlotCount int, tolerance delayTolerance) window {
 	return window{minCapacity: minSlotCount * slotWeight, capacity: minSlotCount * slotWeight, delayTolerance: tolerance}
 }
 
+func (w *window) setMinSlotCount(count int) {
+	w.minCapacity = count * slotWeight
+	w.capacity = max(w.capacity, w.minCapacity)
+}
+
 // A slot is one session's share of a window.
 type slot struct {
 	window       *window // Of the delta in flight. Nil for a resync.
