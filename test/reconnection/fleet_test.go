@@ -43,6 +43,28 @@ type fleet struct {
 	t           *testing.T
 	hosts       []*host
 	changeCount int
+	link        sharedLink
+}
+
+// A sharedLink carries the bytes to all switches in turn.
+type sharedLink struct {
+	mutex           sync.Mutex
+	durationPerByte time.Duration
+	idleTime        time.Time
+}
+
+func (l *sharedLink) setDurationPerByte(duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.durationPerByte = duration
+}
+
+func (l *sharedLink) waitForTransfer(size int) {
+	l.mutex.Lock()
+	delay := max(time.Until(l.idleTime), 0) + time.Duration(size)*l.durationPerByte
+	l.idleTime = time.Now().Add(delay)
+	l.mutex.Unlock()
+	time.Sleep(delay)
 }
 
 // A host is the store, the forwarder and the network of one switch.
@@ -52,6 +74,7 @@ type host struct {
 	ip          netip.Addr
 	credentials *pki.Credentials
 	stop        func()
+	link        *sharedLink
 
 	mutex                          sync.Mutex
 	stored                         tablestore.State
@@ -75,7 +98,7 @@ func startFleetWithRelays(t *testing.T, relayCount int) *fleet {
 	require.NoError(t, err)
 	operations := []client.Operation{{Type: client.OperationTenantCreate, Tenant: "blue", Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/16"}}}}
 	for index := range hostCount {
-		h := &host{Network: testutil.GetNetwork(t), name: fmt.Sprint("host-", index), ip: f.Loopback.GetAddress(10 + index)}
+		h := &host{Network: testutil.GetNetwork(t), name: fmt.Sprint("host-", index), ip: f.Loopback.GetAddress(10 + index), link: &f.link}
 		f.hosts = append(f.hosts, h)
 		operations = append(operations, client.Operation{
 			Type: client.OperationHostCreate, Name: h.name, TunnelAddress: netip.AddrPortFrom(h.ip, tunnelPort).String(),
@@ -226,6 +249,7 @@ func (c *countedConnection) Write(data []byte) (int, error) {
 
 func (c *countedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
+	c.host.link.waitForTransfer(count)
 	c.host.update(func() {
 		if c.writeCount >= 2 {
 			c.host.byteCount += count
