@@ -22,7 +22,7 @@ type connectionState struct {
 	accepted *acceptor.Connection
 	// previousAddress is that field of the Hello.
 	previousAddress string
-	// endTransfer follows the acknowledgment of the resync. It is nil before that, and may be called again.
+	// endTransfer follows the acknowledgment of the resync. It is nil unless that is in flight.
 	endTransfer func()
 	helloTime   time.Time
 }

@@ -108,6 +108,7 @@ func (s *session) handleMessage(message *protocol.SwitchMessage) error {
 	case message.Acknowledgment != nil:
 		if s.endTransfer != nil {
 			s.endTransfer()
+			s.endTransfer = nil
 		}
 		return s.shard.handleAcknowledgment(s, message.Acknowledgment)
 	case message.PendingWrite != nil:
