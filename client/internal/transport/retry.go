@@ -51,7 +51,6 @@ func (c *Sender) Send(ctx context.Context, r Request, readBody func(io.Reader) e
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait() // No request outlives the call.
 	defer cancelAttempts(nil)
-	const maxSwitchQueryDuration = 4 * time.Minute // A replica gives a table this long.
 	isOutcomeUnknown, hasRenewedKeySequence, callTime := false, false, time.Now()
 	for isRetried := true; isRetried; {
 		current, startTime := &attempt{Request: r, encodedBody: body, readBody: readBody, window: window}, time.Now()
@@ -77,11 +76,7 @@ func (c *Sender) Send(ctx context.Context, r Request, readBody func(io.Reader) e
 		} else {
 			window.clearStart()
 		}
-		// A stalled replica must not use up the whole timeout of a request that cannot be hedged.
-		schedule.ignoresDeadline = current.hasReplacement.Load() && IsReplicaFailure(err) && startTime.Before(schedule.deadline)
-		if r.Header.Get(apitypes.QueryIDHeader) != "" && apitypes.HasStatus(err, http.StatusGatewayTimeout) && time.Since(callTime) < maxSwitchQueryDuration {
-			schedule.ignoresDeadline = true // The replica continues the query.
-		}
+		schedule.ignoresDeadline = current.isRetriedAfterDeadline(err, callTime, startTime.Before(schedule.deadline))
 		if problem, isProblem := errors.AsType[*apitypes.Problem](err); isProblem && problem.KeySequence != 0 {
 			c.keySequence.Store(problem.KeySequence)
 			current.renewsKeySequence, hasRenewedKeySequence = !hasRenewedKeySequence, true
@@ -263,6 +258,15 @@ func (s *retrySchedule) waitForRetry(ctx context.Context, serverKey string) bool
 		return false
 	}
 	return SleepFor(ctx, delay)
+}
+
+// isRetriedAfterDeadline holds in two cases. A stalled replica must not use up the whole timeout of a request that cannot be hedged.
+// And after a proxy's timeout, a replica continues its query of a switch. callTime is that of the first attempt.
+func (a *attempt) isRetriedAfterDeadline(err error, callTime time.Time, startedBeforeDeadline bool) bool {
+	const maxSwitchQueryDuration = 4 * time.Minute // A replica gives a table this long.
+	isQueryContinued := a.Header.Get(apitypes.QueryIDHeader) != "" && apitypes.HasStatus(err, http.StatusGatewayTimeout)
+	return a.hasReplacement.Load() && IsReplicaFailure(err) && startedBeforeDeadline ||
+		isQueryContinued && time.Since(callTime) < maxSwitchQueryDuration
 }
 
 func IsRetryable(err error) bool {

@@ -36,7 +36,7 @@ func (s *Store) NewReader(generation uint64) *Reader {
 
 // Require implements history.Stored. Only its first call has an effect.
 func (r *Reader) Require(version uint64) {
-	if r.err != errNotRequired {
+	if !errors.Is(r.err, errNotRequired) {
 		return
 	}
 	d, err := r.waitForVersion(version)
@@ -89,10 +89,10 @@ func (r *Reader) Close() error {
 			r.database.reportFailure(r.err)
 		}
 	}
-	if r.err == nil || r.err == errNotRequired {
+	if r.err == nil || errors.Is(r.err, errNotRequired) {
 		return nil
 	}
-	return fmt.Errorf("%w: %v", ErrUnavailable, r.err)
+	return fmt.Errorf("%w: %w", ErrUnavailable, r.err)
 }
 
 // LoadBackup fills destination with the latest stored versions and with memory, which is from the state of generation.
