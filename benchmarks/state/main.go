@@ -32,7 +32,8 @@ type benchmark struct {
 	fabric  *cluster.Cluster
 	changes []workload.Event
 	// changeRate is that of the profile, per second.
-	changeRate int
+	changeRate      int
+	hasTenantTokens bool
 }
 
 func main() {
@@ -42,7 +43,7 @@ func main() {
 	flag.Float64Var(&o.scale, "scale", 1, "scale of the region")
 	flag.DurationVar(&o.changeDuration, "changes", 3*time.Minute, "length of the profile; two thirds of its changes are sent at the highest rate")
 	flag.IntVar(&o.queueCount, "queues", 6, "number of client queues")
-	flag.StringVar(&o.steps, "steps", "commit,restart,join", "steps after the load; also reads, which times the lists, and serve, which awaits an interrupt")
+	flag.StringVar(&o.steps, "steps", "commit,restart,join", "steps after the load; also reads (times the lists), tenants (changes with every tenant's token) and serve (awaits an interrupt)")
 	flag.Parse()
 	if err := runBenchmark(o); err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -74,7 +75,7 @@ func runBenchmark(o options) (err error) {
 	loadRegion := func(ctx context.Context) (string, error) { return b.loadTopology(ctx, &generated.Topology) }
 	steps := map[string]func(context.Context) (figures string, _ error){
 		"load": loadRegion, "commit": b.commitAtHighestRate, "restart": b.restartReplicas, "join": b.addReplicaUnderLoad,
-		"reads": b.timeReads, "serve": b.serveUntilInterrupted,
+		"reads": b.timeReads, "tenants": b.commitAsAllTenants, "serve": b.serveUntilInterrupted,
 	}
 	for name := range strings.SplitSeq("load,"+o.steps, ",") {
 		if steps[name] == nil {

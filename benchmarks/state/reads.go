@@ -21,16 +21,20 @@ import (
 	"norvale.example/fabric/client"
 )
 
-const (
-	readRepeatCount = 5
-	// tokenCount is that of a region in which each tenant has a token.
-	tokenCount = 100_000
-)
+const readRepeatCount = 5
 
 // A reader sends requests to one replica.
 type reader struct {
-	*benchmark
-	http *http.Client
+	http       *http.Client
+	url, token string
+}
+
+func (b *benchmark) newReader(replicaIndex int) (reader, error) {
+	authority, err := os.ReadFile(b.fabric.CAFile)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authority)
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
+	return reader{&http.Client{Transport: transport}, b.fabric.Replicas[replicaIndex].URL, b.fabric.Token}, err
 }
 
 // timeReads commits a third of the changes, so that the history has content. It then repeats each read, and prints its slowest time
@@ -43,13 +47,10 @@ func (b *benchmark) timeReads(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	authority, err := os.ReadFile(b.fabric.CAFile)
+	r, err := b.newReader(0)
 	if err != nil {
 		return "", err
 	}
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(authority)
-	r := reader{b, &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}}
 	defer r.http.CloseIdleConnections()
 	table := fmt.Sprintf("\n%-64s %10s %9s %20s\n", "READ", "BYTES", "MAX (ms)", "SLOWEST CHANGE (ms)")
 	for _, path := range paths {
@@ -64,20 +65,15 @@ func (b *benchmark) timeReads(ctx context.Context) (string, error) {
 
 // prepareReads creates tokens, and returns the paths to read. An empty path stands for no read.
 func (b *benchmark) prepareReads(ctx context.Context) ([]string, error) {
-	tenants, err := b.fabric.Client.ListTenants(ctx)
+	tenants, err := b.createTenantTokens(ctx)
 	if err != nil {
 		return nil, err
-	}
-	var tokens []client.Operation
-	for _, tenant := range tenants[:min(len(tenants), tokenCount)] {
-		token := &client.Token{Name: tenant.Name, Role: client.RoleTenant, Tenant: tenant.Name, SecretHash: client.HashTokenSecret(client.NewTokenSecret())}
-		tokens = append(tokens, client.Operation{Type: client.OperationTokenCreate, Token: token})
 	}
 	largest := slices.MaxFunc(tenants, func(a, b client.Tenant) int { return a.PortCount - b.PortCount }).Name
 	busiest := slices.MaxFunc(tenants, func(a, b client.Tenant) int { return cmp.Compare(a.Version, b.Version) }).Name
 	policy, policyErr := b.fabric.Client.GetPolicy(ctx, largest)
 	version, versionErr := b.fabric.Client.GetVersion(ctx)
-	if err := errors.Join(policyErr, versionErr, b.commitInChunks(ctx, tokens)); err != nil {
+	if err := errors.Join(policyErr, versionErr); err != nil {
 		return nil, err
 	}
 	tenant, host := "/v1/tenants/"+largest, "/v1/hosts/"+policy.Ports[0].Host
@@ -93,11 +89,11 @@ func (b *benchmark) prepareReads(ctx context.Context) ([]string, error) {
 
 // sendRequest reads only the first 64 KiB of a watch.
 func (r reader) sendRequest(ctx context.Context, method, path, body string) (size int64, _ error) {
-	request, err := http.NewRequestWithContext(ctx, method, r.fabric.Replicas[0].URL+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, r.url+path, strings.NewReader(body))
 	if err != nil {
 		return 0, err
 	}
-	request.Header.Set("Authorization", "Bearer "+r.fabric.Token)
+	request.Header.Set("Authorization", "Bearer "+r.token)
 	response, err := r.http.Do(request)
 	if err != nil {
 		return 0, err

@@ -56,6 +56,8 @@ type bucketKey struct {
 type bucket struct {
 	bucketKey
 	share *meter
+	// A bucket yields to its superior, if any: large requests of flooding tenants start neither beside others nor in their pause.
+	superior, inferior *bucket
 	// virtualTime is the start tag of the last admitted ticket.
 	virtualTime time.Duration
 	activeCost  time.Duration
@@ -63,11 +65,11 @@ type bucket struct {
 	timer       *time.Timer
 }
 
-func newBucket(key bucketKey, share *meter) *bucket {
+func newBucket(key bucketKey) *bucket {
 	isBefore := func(a, b *Ticket) bool {
 		return a.startTag < b.startTag || a.startTag == b.startTag && a.sequence < b.sequence
 	}
-	return &bucket{bucketKey: key, share: share, waiting: btree.NewBTreeGOptions(isBefore, btree.Options{NoLocks: true})}
+	return &bucket{bucketKey: key, share: new(meter), waiting: btree.NewBTreeGOptions(isBefore, btree.Options{NoLocks: true})}
 }
 
 // getSlowdown returns the inverse of the bucket's share while floodingCount tenants flood. One such tenant keeps the usual
@@ -106,6 +108,8 @@ func (b *bucket) getDelay(owner *pacedAccount, now instant) time.Duration {
 	switch delay := b.share.getDelay(now); {
 	case b.kind == bucketUrgent:
 		return delay - urgentOverdraft
+	case b.superior != nil:
+		return max(delay, b.superior.share.getDelay(now))
 	case b.origin.IsOperator() && !owner.isHeavy(now):
 		return delay - operatorBurst
 	default:
@@ -114,5 +118,5 @@ func (b *bucket) getDelay(owner *pacedAccount, now instant) time.Duration {
 }
 
 func (b *bucket) hasWindow(cost time.Duration) bool {
-	return b.activeCost == 0 || b.activeCost+cost <= bucketWindow
+	return (b.activeCost == 0 || b.activeCost+cost <= bucketWindow) && (b.superior == nil || b.superior.activeCost == 0)
 }

@@ -126,6 +126,10 @@ func (t *Ticket) Release() {
 		if b.kind == bucketUrgent {
 			t.owner.paced.activeUrgentCount--
 		}
+		// Its charge may have gone to another bucket: a batch is charged in small parts, and a tenant may begin to flood meanwhile.
+		if b.kind == bucketLarge && b.origin == OriginTenant && q.isPaced(t.request.AccountKey, false, now) {
+			*b.share = max(*b.share, meter(now+min(t.cost*bucketSlowdown-tenantBurst, maxTenantPause)))
+		}
 	}
 	q.withdrawTicket(t, now)
 }
@@ -157,11 +161,14 @@ func (q *FairQueue) getBucket(key AccountKey, kind bucketKind) *bucket {
 		id.origin = OriginTenant
 	}
 	if q.buckets[id] == nil {
-		share := new(meter)
+		b := newBucket(id)
 		if kind == bucketUrgent {
-			share = q.getBucket(key, bucketFloodingSmall).share
+			b.share = q.getBucket(key, bucketFloodingSmall).share
+		} else if kind == bucketFloodingLarge {
+			b.superior = q.getBucket(key, bucketLarge)
+			b.superior.inferior = b
 		}
-		q.buckets[id] = newBucket(id, share)
+		q.buckets[id] = b
 	}
 	return q.buckets[id]
 }
@@ -341,6 +348,9 @@ func (q *FairQueue) withdrawTicket(t *Ticket, now instant) {
 	t.addToAccount(-1)
 	if t.bucket != nil {
 		q.dispatchTickets(t.bucket, now)
+		if t.bucket.inferior != nil {
+			q.dispatchTickets(t.bucket.inferior, now)
+		}
 	}
 	for paced := t.owner.paced; paced != nil && len(paced.blocked) > 0 && t.owner.activeCount < maxActiveCount; {
 		next := paced.blocked[0]

@@ -508,3 +508,33 @@ func BenchmarkAdmission(b *testing.B) {
 		ticket.Release()
 	}
 }
+
+func TestLongBatchIsFollowedByAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var fairQueue FairQueue
+		request := Request{AccountKey: AccountKey{Tenant: "first"}, Estimate: 1000 * usualCost, MustNotWait: true}
+		ticket, err := fairQueue.Acquire(t.Context(), request)
+		require.NoError(t, err)
+		for range 1000 {
+			fairQueue.AddCharge(Charge{AccountKey: request.AccountKey, Cost: usualCost})
+		}
+		ticket.Release()
+		request.Tenant = "second"
+		_, err = fairQueue.Acquire(t.Context(), request)
+		require.ErrorIs(t, err, ErrThrottled)
+	})
+}
+
+func TestLargeRequestOfAFloodingTenantYieldsToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost = 100 * time.Millisecond
+		s := newSimulation()
+		s.runQuietTenant(t, time.Millisecond)
+		s.MarkFlooding("heavy")
+		go func() { _, _ = s.runRequest("occasional", cost, cost) }()
+		synctest.Wait()
+		latency, err := s.runRequest("heavy", cost, cost)
+		require.NoError(t, err)
+		require.Equal(t, cost+maxTenantPause+cost, latency)
+	})
+}

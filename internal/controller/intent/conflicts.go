@@ -73,6 +73,10 @@ func (t *transaction) findConflictingRule(rule *Rule) *Rule {
 		otherRemote, canMatch := t.getRemoteMatch(other)
 		return canMatch && rule.IPVersion == other.IPVersion && new(newMatchBox(other, otherRemote)).overlaps(&box)
 	}
+	if t.networksByID[rule.NetworkID].conflictIndexes[rule.GetOppositeBucket()] != nil { // A search decodes no rule.
+		box = newMatchBox(rule, remote)
+		return t.searchConflictIndex(rule, box, isConflicting)
+	}
 	oldest := t.listOldestRules(networkBucket{rule.NetworkID, rule.GetOppositeBucket()})
 	if len(oldest) == 0 { // Most buckets are empty.
 		return nil
