@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -148,8 +149,18 @@ func TestRefusalOfARaiseIsStoredWithItsKey(t *testing.T) {
 func TestReplicaDirectoryOfEachReleaseIsRaisedToLevel4(t *testing.T) {
 	fixtures.RunForEachVersion(t, func(t *testing.T, formatVersion int) {
 		api, _ := startFixtureReplica(t, fixtures.FormatName(formatVersion))
-		_, err := api.Commit(t.Context(), client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: 4})
+		expected, err := api.ListHistory(t.Context(), client.HistoryOptions{})
+		require.NoError(t, err)
+		_, err = api.Commit(t.Context(), client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: 4})
 		require.NoError(t, err)
 		assertResourcesMatchFixture(t, fixtures.FormatName(formatVersion), api)
+		for range 10 { // A commit frees the history that has moved to disk.
+			time.Sleep(100 * time.Millisecond)
+			_, err = api.Commit(t.Context(), client.Operation{Type: client.OperationTenantCheck, Tenant: "acme"})
+			require.NoError(t, err)
+			actual, err := api.ListHistory(t.Context(), client.HistoryOptions{Limit: len(expected)})
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
 	})
 }

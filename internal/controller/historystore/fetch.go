@@ -14,22 +14,27 @@ import (
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
-// fetchTimeout is the time without a page after which the missing versions count as lost, although a silent peer may have them.
-const fetchTimeout = time.Minute
+// These are times without a page.
+const (
+	// peerTimeout ends the wait for the peer that has sent the last page.
+	peerTimeout = 10 * time.Second
+	// After fetchTimeout the missing versions count as lost, although a silent peer may have them.
+	fetchTimeout = 10 * time.Minute
+)
 
 var errFetching = errors.New("it is still being fetched from other replicas")
 
 type fetchState struct {
-	// peer has sent the last page.
-	peer     string
-	deadline time.Time
+	// peer has sent the last page. progressTime is when it did, or when the fetch began.
+	peer         string
+	progressTime time.Time
 }
 
 // fetchNextPage stores one page of the versions between the database and the tail. It reports whether no further page will come.
 func (f *follower) fetchNextPage(ctx context.Context, capture Capture) (isFinished bool, err error) {
 	d, startTime := f.database, time.Now()
-	if f.fetch.deadline.IsZero() {
-		f.fetch.deadline = startTime.Add(fetchTimeout)
+	if f.fetch.progressTime.IsZero() {
+		f.fetch.progressTime = startTime
 		f.publishProgress(capture, errFetching)
 	}
 	request := &storedpb.HistoryPageRequest{
@@ -38,7 +43,7 @@ func (f *follower) fetchNextPage(ctx context.Context, capture Capture) (isFinish
 	}
 	page, peer, mayRetry := f.requestPage(ctx, request)
 	switch {
-	case page == nil && (mayRetry && time.Now().Before(f.fetch.deadline) || ctx.Err() != nil):
+	case page == nil && (mayRetry || ctx.Err() != nil):
 		return false, nil
 	case page == nil:
 		f.config.Logger.Warn("no replica has a part of the history", "first_version", request.AfterVersion+1, "last_version", request.UntilVersion)
@@ -54,7 +59,7 @@ func (f *follower) fetchNextPage(ctx context.Context, capture Capture) (isFinish
 		f.fetch = fetchState{}
 		return true, nil
 	}
-	f.fetch = fetchState{peer, time.Now().Add(fetchTimeout)}
+	f.fetch = fetchState{peer, time.Now()}
 	f.publishProgress(capture, errFetching)
 	time.AfterFunc(time.Since(startTime), f.wakeFollower) // A fetch takes at most half of a core, of the disk and of the link.
 	return false, nil
@@ -67,7 +72,7 @@ func (s *Store) wakeFollower() {
 	}
 }
 
-// requestPage returns a nil page if no peer has sent one. mayRetry is false if each has answered that it lacks the versions.
+// requestPage returns a nil page if no peer has sent one. mayRetry means that a silent peer may still have the versions.
 func (f *follower) requestPage(ctx context.Context, request *storedpb.HistoryPageRequest) (page *storedpb.HistoryPage, peer string, mayRetry bool) {
 	peers := f.config.ListPeers()
 	if index := slices.Index(peers, f.fetch.peer); index > 0 {
@@ -80,7 +85,7 @@ func (f *follower) requestPage(ctx context.Context, request *storedpb.HistoryPag
 		response, err := f.config.CallPeer(ctx, name, record.AppendMessage(nil, request))
 		switch {
 		case err != nil || decodePage(response, page) != nil || !page.IsIncomplete && !isValidPage(page, request):
-			if mayRetry = true; name == f.fetch.peer && time.Until(f.fetch.deadline) > fetchTimeout/2 {
+			if mayRetry = true; name == f.fetch.peer && time.Since(f.fetch.progressTime) < peerTimeout {
 				return nil, "", true // A change of the peer can restart the fetch.
 			}
 		case page.IsIncomplete:
@@ -90,7 +95,10 @@ func (f *follower) requestPage(ctx context.Context, request *storedpb.HistoryPag
 			incomplete, incompletePeer = page, name
 		}
 	}
-	return incomplete, incompletePeer, mayRetry
+	if mayRetry && time.Since(f.fetch.progressTime) < fetchTimeout {
+		return nil, "", true
+	}
+	return incomplete, incompletePeer, false
 }
 
 // These constructors fail only for invalid options.

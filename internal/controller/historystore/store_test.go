@@ -344,3 +344,19 @@ func (r *testReplica) compareRetainedHistory(answerCounts map[bool]int) {
 		}
 	}
 }
+
+func TestFetchAwaitsASilentPeerRatherThanAcceptingALoss(t *testing.T) {
+	runWithReplica(t, DefaultRetention, func(c *testCluster, a *testReplica) {
+		a.stop()
+		c.startReplica("b", a.copyState(), vfs.NewMem())
+		c.waitForStores(fetchTimeout + time.Second)
+		_, err := c.listReplicas()["b"].listHistory(intent.HistoryQuery{After: 1})
+		require.True(c.t, isGone(err), "error %v", err)
+
+		added := c.startReplica("c", a.copyState(), vfs.NewMem())
+		c.waitForStores(fetchTimeout / 2)
+		c.startReplica("a", a.copyState(), a.fileSystem)
+		c.waitForStores(time.Second)
+		added.requireWholeHistory()
+	})
+}
