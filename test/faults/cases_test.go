@@ -64,6 +64,8 @@ func TestFaultCases(t *testing.T) {
 		{"atomicity", 3, false, queued},
 		{"reuse", 3, false, queued},
 		{"routes", 3, false, queued},
+		{"address-handover", 6, false, queued},
+		{"public-ips", 3, false, queued},
 	} {
 		t.Run(fmt.Sprintf("%s,one_at_a_time=%t", c.profile, c.options.sendsOneAtATime), func(t *testing.T) {
 			t.Parallel()
@@ -115,7 +117,7 @@ func TestSlowDiskDelaysItsHost(t *testing.T) {
 func generateWorkload(t *testing.T, name string, duration time.Duration) *workload.Workload {
 	w, err := profile.Generate(name, profile.Options{Scale: 0.004, Seed: 1, Duration: duration})
 	require.NoError(t, err)
-	w.Criteria = workload.Criteria{NoFailedChanges: true}
+	w.Criteria = workload.Criteria{NoFailedChanges: true, MinLaterOwnerPacketCount: min(w.Criteria.MinLaterOwnerPacketCount, 1)}
 	return w
 }
 

@@ -63,6 +63,15 @@ var defects = []defect{
 		profile: "reuse", expectedCheck: checker.CheckEnforcementStatus,
 	},
 	{
+		name: "no quarantine", directory: "internal/controller/intent", function: "isQuarantined", code: "return false",
+		profile: "address-handover", expectedCheck: checker.CheckAddressOwners,
+	},
+	{
+		name: "the gateway ignores the sender's allocation", directory: "internal/vswitch/datapath", function: "checkSender",
+		code:    "return flowtable.DropNone",
+		profile: "address-handover", expectedCheck: checker.CheckIsolation,
+	},
+	{
 		name: "wipe on reconnect", directory: "internal/vswitch/agent", function: "exchangeMessages",
 		code: `a.mutex.Lock()
 			hostID, version := a.state.Table.HostID(), a.state.Table.Version()

@@ -29,6 +29,7 @@ const (
 	EventHostFence         = "host_fence"          // host; commits the operation
 	EventHostUnfence       = "host_unfence"        // host; commits the operation
 	EventHostReaddress     = "host_readdress"      // host; kill, commit a new tunnel address, restart on it
+	EventHostGateway       = "host_gateway"        // host, gateway; commits the host's role
 	EventHostDecommission  = "host_decommission"   // host; wait for earlier changes, kill, commit the operation
 	EventRackRestart       = "rack_restart"        // rack, downtime_ms
 )
@@ -93,7 +94,7 @@ const (
 const ExpectConflict = "conflict"
 
 // An Event is one line of events.jsonl: a change if it has a tenant, and otherwise a fault.
-// A fault uses only Type and Host of the embedded operation.
+// A fault uses only Type, Host and Gateway of the embedded operation.
 type Event struct {
 	At    Milliseconds `json:"at_ms"`
 	Label string       `json:"label"`

@@ -31,6 +31,7 @@ type Traffic struct {
 	ServicePorts          []uint16           `json:"service_ports"`
 	Phases                []Phase            `json:"phases,omitempty"`
 	ProbeFlows            []ProbeFlow        `json:"probe_flows,omitempty"`
+	OutsideFlows          []OutsideFlow      `json:"outside_flows,omitempty"`
 	// NoisyTenants names the tenants that send expensive API requests throughout the run.
 	NoisyTenants []string `json:"noisy_tenants,omitempty"`
 	// ApplyingTenant names a tenant that replaces all rules of its first network every second.
@@ -102,6 +103,16 @@ type ProbeFlow struct {
 	Bidirectional bool `json:"bidirectional,omitempty"`
 }
 
+// An OutsideFlow is a UDP flow through a gateway. It lasts for the whole run, and gets no reply.
+type OutsideFlow struct {
+	Label string `json:"label"`
+	// Source is a port of the topology, as "tenant/port", or the host at which the packets arrive from the outside.
+	Source string `json:"source"`
+	// DestinationIP is a public address, or an address outside the fabric.
+	DestinationIP    netip.Addr `json:"destination_ip"`
+	PacketsPerSecond float64    `json:"packets_per_second"`
+}
+
 // Criteria are conditions that a run must meet in addition to the promises. A zero field sets none.
 type Criteria struct {
 	// MaxPropagation bounds the time from a commit until each affected reachable switch applies it.
@@ -139,6 +150,8 @@ type Criteria struct {
 	NoProbeLoss bool `json:"no_probe_loss,omitempty"`
 	// MinEstablishedFlowCount is the fewest probe flows that must be delivered in both directions.
 	MinEstablishedFlowCount int `json:"min_established_flow_count,omitempty"`
+	// MinLaterOwnerPacketCount is the fewest packets that must be delivered for a public address that had an earlier owner.
+	MinLaterOwnerPacketCount int `json:"min_later_owner_packet_count,omitempty"`
 	// MinMinorityAttemptCount is the fewest write attempts that must be sent to a replica without a quorum.
 	MinMinorityAttemptCount int `json:"min_minority_attempt_count,omitempty"`
 	// MinFirstPacketDeliveryShare is the share of the phases' allowed first packets that must arrive.

@@ -25,7 +25,7 @@ var (
 	hostEventTypes = []string{
 		EventHostKill, EventHostRestart, EventHostPartition, EventHostHeal, EventHostPause, EventHostResume,
 		EventHostJoin, EventHostStopReading, EventHostResumeReading, EventHostDiskFull, EventHostDiskFree, EventHostDiskSlow,
-		EventHostDiskCopy, EventHostClockJump, EventHostFence, EventHostUnfence, EventHostReaddress, EventHostDecommission,
+		EventHostDiskCopy, EventHostClockJump, EventHostFence, EventHostUnfence, EventHostReaddress, EventHostGateway, EventHostDecommission,
 	}
 	replicaEventTypes = []string{
 		EventReplicaSelect, EventReplicaKill, EventReplicaRestart, EventReplicaPause, EventReplicaResume, EventReplicaPartition,
@@ -105,6 +105,8 @@ func (n names) validateTarget(event *Event) error {
 	switch {
 	case event.IsChange():
 		return cmp.Or(validateChange(event), checkKnown("replica", cmp.Or(event.Replica, ReplicaLeader), n.replicas))
+	case event.Type == EventHostGateway && event.Gateway == nil:
+		return errors.New("gateway is missing")
 	case slices.Contains(hostEventTypes, event.Type):
 		return checkKnown("host", event.Host, n.hosts)
 	case slices.Contains(replicaEventTypes, event.Type):
@@ -130,12 +132,15 @@ func validateChange(event *Event) error {
 			return errors.New("port is missing")
 		case operation.Type == client.OperationRulePut && operation.Rule == nil:
 			return errors.New("rule is missing")
+		case operation.Type == client.OperationPublicIPCreate && (operation.PublicIP == nil || operation.PublicIP.Address == ""):
+			return errors.New("public_ip.address is missing")
 		}
 		err := checkChoice("type", operation.Type,
 			client.OperationTenantCreate, client.OperationTenantDelete, client.OperationPortCreate, client.OperationPortMove,
 			client.OperationPortRegroup, client.OperationPortDelete, client.OperationRulePut, client.OperationRuleDelete,
 			client.OperationRoutePut, client.OperationRouteDelete, client.OperationVirtualIPPut, client.OperationVirtualIPDelete,
-			client.OperationPeeringCreate, client.OperationPeeringDelete)
+			client.OperationPeeringCreate, client.OperationPeeringDelete,
+			client.OperationPublicIPCreate, client.OperationPublicIPAttach, client.OperationPublicIPDetach, client.OperationPublicIPDelete)
 		if err != nil {
 			return err
 		}
@@ -160,6 +165,11 @@ func (n names) validateTraffic(traffic *Traffic) error {
 	for index, probe := range traffic.ProbeFlows {
 		if err := validateProbe(probe); err != nil {
 			return fmt.Errorf("probe_flows[%d]: %w", index, err)
+		}
+	}
+	for index, flow := range traffic.OutsideFlows {
+		if err := n.validateOutsideFlow(flow); err != nil {
+			return fmt.Errorf("outside_flows[%d]: %w", index, err)
 		}
 	}
 	return cmp.Or(
@@ -215,6 +225,16 @@ func validateProbe(probe ProbeFlow) error {
 		checkOption("initial_verdict", probe.InitialVerdict, VerdictDeliver, VerdictDrop),
 		checkOption("final_verdict", probe.FinalVerdict, VerdictDeliver, VerdictDrop),
 	)
+}
+
+func (n names) validateOutsideFlow(flow OutsideFlow) error {
+	if !strings.Contains(flow.Source, "/") && !n.hosts[flow.Source] {
+		return fmt.Errorf("source=%q, expected tenant/port or a host", flow.Source)
+	}
+	if !flow.DestinationIP.Is4() {
+		return fmt.Errorf("destination_ip=%q, expected an IPv4 address", flow.DestinationIP)
+	}
+	return checkRange("packets_per_second", flow.PacketsPerSecond, 0, maxRate)
 }
 
 func checkInterval(start, end Milliseconds) error {

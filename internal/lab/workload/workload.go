@@ -6,6 +6,8 @@
 package workload
 
 import (
+	"fmt"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -25,17 +27,19 @@ type Workload struct {
 
 // A Topology is the state that is loaded before the first event.
 type Topology struct {
-	FormatVersion int       `json:"format_version,omitempty"` // Of all files of the workload. Absent means 1.
-	Hosts         []Host    `json:"hosts"`
-	Tenants       []Tenant  `json:"tenants"`
-	Peerings      []Peering `json:"peerings"`
+	FormatVersion int            `json:"format_version,omitempty"` // Of all files of the workload. Absent means 1.
+	Hosts         []Host         `json:"hosts"`
+	Tenants       []Tenant       `json:"tenants"`
+	Peerings      []Peering      `json:"peerings"`
+	AddressPools  []netip.Prefix `json:"address_pools,omitempty"`
 }
 
 // A Host runs one switch.
 type Host struct {
-	Name string `json:"name"`
-	Rack string `json:"rack"`
-	Zone string `json:"zone,omitempty"`
+	Name      string `json:"name"`
+	Rack      string `json:"rack"`
+	Zone      string `json:"zone,omitempty"`
+	IsGateway bool   `json:"gateway,omitzero"`
 }
 
 // A Tenant is a customer with its initial resources.
@@ -44,6 +48,13 @@ type Tenant struct {
 	Networks []client.Network `json:"networks"`
 	Ports    []client.Port    `json:"ports"`
 	Rules    []client.Rule    `json:"rules"`
+	// Each of PublicIPs needs an address.
+	PublicIPs []client.PublicIP `json:"public_ips,omitempty"`
+}
+
+// CountResources returns the number of t's ports, rules and public IPs.
+func (t *Tenant) CountResources() int {
+	return len(t.Ports) + len(t.Rules) + len(t.PublicIPs)
 }
 
 // A Peering connects two networks, each written as "tenant/network".
@@ -83,14 +94,22 @@ func (t *Topology) IndexHosts() map[string]int {
 	return indexes
 }
 
-// ListOperations returns the operations that create the tenants and then the peerings of t.
+// ListOperations returns the operations that create the pools and gateways, the tenants and then the peerings of t.
 // They can be split into transactions at any index.
 func (t *Topology) ListOperations() []client.Operation {
 	count := len(t.Tenants) + len(t.Peerings)
 	for _, tenant := range t.Tenants {
-		count += len(tenant.Rules) + len(tenant.Ports)
+		count += tenant.CountResources()
 	}
 	operations := make([]client.Operation, 0, count)
+	for index, cidr := range t.AddressPools {
+		operations = append(operations, client.Operation{Type: client.OperationAddressPoolCreate, Name: fmt.Sprint("pool-", index), CIDR: cidr.String()})
+	}
+	for _, host := range t.Hosts {
+		if host.IsGateway {
+			operations = append(operations, client.Operation{Type: client.OperationHostUpdate, Name: host.Name, Gateway: new(true)})
+		}
+	}
 	for _, tenant := range t.Tenants {
 		operations = append(operations, client.Operation{Type: client.OperationTenantCreate, Tenant: tenant.Name, Networks: tenant.Networks})
 		for index := range tenant.Rules {
@@ -103,6 +122,9 @@ func (t *Topology) ListOperations() []client.Operation {
 					operations = append(operations, client.Operation{Type: client.OperationPortCreate, Tenant: tenant.Name, Port: port})
 				}
 			}
+		}
+		for index := range tenant.PublicIPs {
+			operations = append(operations, client.Operation{Type: client.OperationPublicIPCreate, Tenant: tenant.Name, PublicIP: &tenant.PublicIPs[index]})
 		}
 	}
 	for _, peering := range t.Peerings {

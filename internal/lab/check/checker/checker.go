@@ -1,4 +1,4 @@
-// Package checker evaluates a recorded history against the five promises, and computes its figures.
+// Package checker evaluates a recorded history against the promises, and computes its figures.
 //
 // It trusts only what the lab did and saw. Which switches a change affects comes from the reference
 // model, and which are reachable from the recorded faults. The instant of an action is known only to
@@ -53,6 +53,7 @@ const (
 	CheckCatchUp           = "fail_static/catch_up"
 	CheckStoredTables      = "fail_static/stored_tables"
 	CheckFinalTables       = "fail_static/final_tables"
+	CheckAddressOwners     = "one_owner_per_public_address/owners"
 	CheckCompleteness      = "run/completeness"
 	CheckProbeVerdicts     = "run/probe_verdicts"
 	CheckCriteria          = "run/criteria"
@@ -64,6 +65,7 @@ var checkNames = []string{
 	CheckAppliedVersions, CheckPacketVersions, CheckPacketVerdicts,
 	CheckIsolation, CheckEnforcementStatus, CheckEnforcedVersions, CheckPropagation,
 	CheckAllowedTraffic, CheckCatchUp, CheckStoredTables, CheckFinalTables,
+	CheckAddressOwners,
 	CheckCompleteness, CheckProbeVerdicts, CheckCriteria,
 }
 

@@ -26,7 +26,7 @@ func (counts *outcomeCounts) addTo(named map[string]int) map[string]int {
 func (p *packetChecker) countPackets() {
 	traffic, r := &p.Workload.Traffic, p.report
 	var all, first outcomeCounts
-	byProbe := make([]outcomeCounts, len(traffic.ProbeFlows))
+	byProbe, byOutsideFlow := make([]outcomeCounts, len(traffic.ProbeFlows)), make([]outcomeCounts, len(traffic.OutsideFlows))
 	wasInjected, wasDelivered := make([]bool, len(p.Flows)), make([]bool, len(p.Flows))
 	backgroundCount := 0
 	for index, injection := range p.Injections {
@@ -39,6 +39,8 @@ func (p *packetChecker) countPackets() {
 				wasDelivered[injection.Flow] = true
 				r.EstablishedFlowCount++
 			}
+		case flow.Kind == history.FlowOutside && int(flow.Index) < len(byOutsideFlow):
+			byOutsideFlow[flow.Index][outcome]++
 		case flow.IsReply:
 		case flow.Kind == history.FlowPhase && !wasInjected[injection.Flow]:
 			wasInjected[injection.Flow] = true
@@ -52,6 +54,9 @@ func (p *packetChecker) countPackets() {
 	r.ProbePacketCounts = map[string]map[string]int{}
 	for index, probe := range traffic.ProbeFlows {
 		r.ProbePacketCounts[probe.Label] = byProbe[index].addTo(r.ProbePacketCounts[probe.Label])
+	}
+	for index, flow := range traffic.OutsideFlows {
+		r.ProbePacketCounts[flow.Label] = byOutsideFlow[index].addTo(r.ProbePacketCounts[flow.Label])
 	}
 }
 

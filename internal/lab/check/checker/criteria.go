@@ -79,6 +79,8 @@ func (c *checker) checkCriteria(changes changeTimes) {
 	checkCriterion(criteria.MaxPhaseMessageRatio > 0, r.PhaseMessageRatio > 0 && r.PhaseMessageRatio <= criteria.MaxPhaseMessageRatio,
 		"the ratio of the message rates during and outside phases", r.PhaseMessageRatio, criteria.MaxPhaseMessageRatio)
 	checkMinimum("the number of established probe flows", float64(r.EstablishedFlowCount), float64(criteria.MinEstablishedFlowCount))
+	checkMinimum("the number of packets delivered for a later owner of an address",
+		float64(c.results[CheckAddressOwners].checkedCount.Load()), float64(criteria.MinLaterOwnerPacketCount))
 	checkMinimum("the number of writes sent to a minority", float64(c.results[CheckMinorityRefusal].checkedCount.Load()), float64(criteria.MinMinorityAttemptCount))
 	checkMinimum("the delivered share of allowed first packets",
 		float64(firstDeliveredCount)/float64(max(firstDeliveredCount+countLosses(r.FirstPacketCounts), 1)), criteria.MinFirstPacketDeliveryShare)

@@ -25,6 +25,10 @@ func (p *packetChecker) checkDelivery(delivery *history.Delivery) {
 		addViolation(CheckPacketVersions, "that switch cannot have had a version above %d", versions.highest)
 	}
 
+	if delivery.SourceIP != [4]byte{} {
+		p.checkOutsideDelivery(delivery, transit)
+		return
+	}
 	found, exists := p.findPath(delivery.Version, injection.Flow, p.log.GetPort(delivery.PortID))
 	if !exists || !p.hasSameTunnelIP(found.sourceHost, int(found.flow.Host)) ||
 		found.destination.ID != delivery.PortID || found.destinationHost != host || found.destination.MAC != delivery.DestinationMAC {

@@ -10,7 +10,7 @@ import (
 func (c *checker) inferPortIDs() {
 	for index := range c.Deliveries {
 		delivery := &c.Deliveries[index]
-		if c.log.GetPort(delivery.PortID) != nil || delivery.Packet == history.UnknownPacket {
+		if delivery.PortID == outsidePortID || c.log.GetPort(delivery.PortID) != nil || delivery.Packet == history.UnknownPacket {
 			continue
 		}
 		flow := &c.Flows[c.Injections[delivery.Packet].Flow]

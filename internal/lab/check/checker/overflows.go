@@ -33,9 +33,9 @@ func (p *packetChecker) listOverflows(interval history.Interval, hosts ...int) (
 	return overlapping
 }
 
-// attributeToOverflow reports whether a counted drop remains to explain the loss of a packet.
-func (p *packetChecker) attributeToOverflow(transit history.Interval, sender, receiver int) bool {
-	overflows := p.listOverflows(transit, sender, receiver)
+// attributeToOverflow reports whether a counted drop remains to explain the loss of a packet that the first of hosts sent.
+func (p *packetChecker) attributeToOverflow(transit history.Interval, hosts []int) bool {
+	sender, overflows := hosts[0], p.listOverflows(transit, hosts...)
 	p.overflowMutex.Lock()
 	defer p.overflowMutex.Unlock()
 	index := slices.IndexFunc(overflows, func(o *overflow) bool { return o.lossCountsBySender[sender]%packetsPerDrop != 0 })

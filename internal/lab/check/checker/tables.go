@@ -29,7 +29,7 @@ func (c *checker) checkStoredTables() {
 // state from scratch.
 func (c *checker) checkFinalTables() {
 	expected := make([][]history.SegmentSummary, len(c.hosts))
-	networks := c.log.ListNetworks(model.Latest)
+	networks := append(c.log.ListNetworks(model.Latest), c.log.GatewayList, c.log.GatewayTable)
 	summaries := make([]history.SegmentSummary, len(networks))
 	parallel.Run(len(networks), func(index int) { summaries[index] = c.log.BuildSegment(model.Latest, networks[index]).Summarize() })
 	for index, network := range networks {

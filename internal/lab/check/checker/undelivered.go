@@ -34,6 +34,9 @@ func (p *packetChecker) measureTransit() {
 // every version that either of its switches may have had allows it on the same path.
 func (p *packetChecker) classifyLoss(injection history.Injection) packetOutcome {
 	transit := history.Interval{Start: injection.At - p.ClockError, End: injection.At + p.ClockError + p.maxTransit}
+	if p.Flows[injection.Flow].Kind == history.FlowOutside {
+		return p.classifyOutsideLoss(injection, transit)
+	}
 	sender := int(p.Flows[injection.Flow].Host)
 	version := p.hosts[sender].getConfirmedVersion(transit.Start)
 	found, exists := p.findPath(version, injection.Flow, nil) // No version promises that a virtual IP has an owner.
@@ -54,16 +57,28 @@ func (p *packetChecker) classifyLoss(injection history.Injection) packetOutcome 
 			return p.log.GetHostState(version, host) != p.log.GetHostState(newestVersion, host) // A stale tunnel address.
 		})
 	}
-	switch {
-	case slices.ContainsFunc(hosts, func(host int) bool {
+	if slices.ContainsFunc(hosts, func(host int) bool {
 		return p.log.containsVersion(p.getPossibleVersions(host, transit), found.getNetworks(), isDropped)
-	}):
+	}) {
 		return outcomeDenied
-	case p.hosts[found.destinationHost].isEmulated:
+	}
+	outcome := p.explainLoss(injection, transit, transit, hosts)
+	if outcome == outcomeLost {
+		p.results[CheckAllowedTraffic].addViolation("%v was not delivered to port %d on %s, although version %d and all others that the two switches may have had allow it",
+			packetDescription{p, injection}, found.destination.ID, p.getHostName(found.destinationHost), version)
+	}
+	return outcome
+}
+
+// explainLoss classifies the loss of an allowed packet that may pass hosts, of which the first is its sender. An outage
+// explains it if it overlaps faultInterval.
+func (p *packetChecker) explainLoss(injection history.Injection, transit, faultInterval history.Interval, hosts []int) packetOutcome {
+	switch {
+	case slices.ContainsFunc(hosts, func(host int) bool { return p.hosts[host].isEmulated }):
 		return outcomeToEmulatedHost
-	case slices.ContainsFunc(hosts, func(host int) bool { return p.hasForwardingOutage(host, transit) }):
+	case slices.ContainsFunc(hosts, func(host int) bool { return p.hasForwardingOutage(host, faultInterval) }):
 		return outcomeLostToFault
-	case p.attributeToOverflow(transit, sender, found.destinationHost):
+	case p.attributeToOverflow(transit, hosts):
 		return outcomeLostToOverflow
 	}
 	if host, isCounted := p.attributeToOverload(hosts); isCounted {
@@ -71,8 +86,6 @@ func (p *packetChecker) classifyLoss(injection history.Injection) packetOutcome 
 			packetDescription{p, injection}, p.getHostName(host))
 		return outcomeLostToOverload
 	}
-	p.results[CheckAllowedTraffic].addViolation("%v was not delivered to port %d on %s, although version %d and all others that the two switches may have had allow it",
-		packetDescription{p, injection}, found.destination.ID, p.getHostName(found.destinationHost), version)
 	return outcomeLost
 }
 

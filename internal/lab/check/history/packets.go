@@ -37,6 +37,7 @@ const (
 	FlowProbe                 // Index in Traffic.ProbeFlows.
 	FlowConfirmation          // Index of the event that changes the flow's verdict.
 	FlowBoundary              // Has a wrong source address, or a port at the edge of a rule's range.
+	FlowOutside               // Index in Traffic.OutsideFlows.
 )
 
 // A Flow is a sequence of equal frames injected on one host. If its source port moves, the packets
@@ -73,6 +74,8 @@ type Delivery struct {
 	// IsCorrupt means that the frame is malformed, or that its addresses, ports or payload differ
 	// from those injected.
 	IsCorrupt bool
+	// SourceIP is the source of a packet that passed a gateway, and otherwise zero.
+	SourceIP [4]byte
 }
 
 // An AppliedKind says why a switch put a version in force.
@@ -104,6 +107,7 @@ const (
 	tagApplied
 	tagContinuationInjection
 	tagVolatileApplied
+	tagOutsideDelivery
 )
 
 var errTruncated = errors.New("truncated or malformed varint")
@@ -139,7 +143,12 @@ func (e *packetEncoder) appendInjection(i Injection) {
 }
 
 func (e *packetEncoder) appendDelivery(d *Delivery) {
-	e.appendRow(tagDelivery, uint64(d.Packet), d.PortID, d.Version, uint64(d.Host), packBool(d.IsCorrupt), packBytes(d.DestinationMAC[:]))
+	if d.SourceIP == [4]byte{} {
+		e.appendRow(tagDelivery)
+	} else {
+		e.appendRow(tagOutsideDelivery, packBytes(d.SourceIP[:]))
+	}
+	e.appendRow(uint64(d.Packet), d.PortID, d.Version, uint64(d.Host), packBool(d.IsCorrupt), packBytes(d.DestinationMAC[:]))
 	e.appendTime(d.At)
 }
 
@@ -209,8 +218,12 @@ func (d *packetDecoder) readFlow() (f Flow) {
 	return f
 }
 
-func (d *packetDecoder) readDelivery() Delivery {
-	delivery := Delivery{Packet: PacketID(d.readValue()), PortID: d.readValue(), Version: d.readValue(), Host: uint32(d.readValue()), IsCorrupt: d.readValue() != 0}
+func (d *packetDecoder) readDelivery(hasSourceIP bool) (delivery Delivery) {
+	if hasSourceIP {
+		d.readBytes(delivery.SourceIP[:])
+	}
+	delivery.Packet, delivery.PortID, delivery.Version = PacketID(d.readValue()), d.readValue(), d.readValue()
+	delivery.Host, delivery.IsCorrupt = uint32(d.readValue()), d.readValue() != 0
 	d.readBytes(delivery.DestinationMAC[:])
 	delivery.At = d.readTime()
 	return delivery
@@ -245,8 +258,8 @@ func (h *History) addPackets(data []byte, origin time.Duration) error {
 			h.Injections = append(h.Injections, Injection{
 				Flow: uint32(firstFlow) + uint32(flow), At: d.readTime(), IsContinuation: tag == tagContinuationInjection,
 			})
-		case tagDelivery:
-			h.Deliveries = append(h.Deliveries, d.readDelivery())
+		case tagDelivery, tagOutsideDelivery:
+			h.Deliveries = append(h.Deliveries, d.readDelivery(tag == tagOutsideDelivery))
 		case tagApplied, tagVolatileApplied:
 			h.Applied = append(h.Applied, Applied{
 				Version: d.readValue(), Host: uint32(d.readValue()), Kind: AppliedKind(d.readValue()), At: d.readTime(),

@@ -20,6 +20,8 @@ type Effect struct {
 	Networks []*Network
 	// Keys are the ports and rules that the operations write or delete. They may repeat.
 	Keys []Key
+	// Addresses are the public addresses that the operations allocate or release.
+	Addresses []netip.Addr
 }
 
 // A Key is the name of a port or rule.
@@ -60,6 +62,9 @@ func (tx *transaction) applyOperation(operation *client.Operation) error {
 	if operation.Type == client.OperationTokenCreate {
 		return nil // Tokens do not affect forwarding.
 	}
+	if operation.Type == client.OperationAddressPoolCreate {
+		return tx.createPool(operation)
+	}
 	if operation.Tenant == "" {
 		return tx.updateHost(operation)
 	}
@@ -89,6 +94,10 @@ func (tx *transaction) applyOperation(operation *client.Operation) error {
 		return tx.updatePeering(operation)
 	case client.OperationRoutePut, client.OperationRouteDelete, client.OperationVirtualIPPut, client.OperationVirtualIPDelete:
 		return tx.updateRouting(t, operation)
+	case client.OperationPublicIPCreate:
+		return tx.createPublicIP(t, operation)
+	case client.OperationPublicIPAttach, client.OperationPublicIPDetach, client.OperationPublicIPDelete:
+		return tx.updatePublicIP(t, operation)
 	}
 	return errors.New("the model does not support this type")
 }
@@ -105,6 +114,10 @@ func (tx *transaction) updateHost(operation *client.Operation) error {
 	if !exists {
 		return fmt.Errorf("host %q does not exist", operation.Name)
 	}
+	if operation.Gateway != nil {
+		tx.setGateway(host, *operation.Gateway)
+		return nil
+	}
 	state := tx.GetHostState(Latest, host)
 	switch operation.Type {
 	case client.OperationHostFence, client.OperationHostUnfence:
@@ -113,6 +126,7 @@ func (tx *transaction) updateHost(operation *client.Operation) error {
 		state.AddressVersion = tx.Version
 	case client.OperationHostDecommission:
 		state.Decommissioned = true
+		tx.setGateway(host, false)
 	default:
 		return errors.New("the model does not support this type")
 	}
@@ -122,6 +136,7 @@ func (tx *transaction) updateHost(operation *client.Operation) error {
 			tx.markNetworkAffected(network)
 		}
 	}
+	tx.markGatewaysAffected(host)
 	return nil
 }
 
@@ -144,6 +159,9 @@ func (tx *transaction) createTenant(existing *tenant, operation *client.Operatio
 }
 
 func (tx *transaction) deleteTenant(t *tenant, name string) {
+	for _, allocation := range t.publicIPs.listValues(Latest) {
+		tx.deletePublicIP(t, allocation)
+	}
 	for _, port := range t.ports.listValues(Latest) {
 		tx.setPortState(t, port, nil)
 	}
@@ -196,24 +214,28 @@ func (tx *transaction) updatePort(t *tenant, operation *client.Operation) error 
 		if !exists {
 			return fmt.Errorf("host %q does not exist", operation.Host)
 		}
-		tx.setPortState(t, port, &PortState{Host: host, Groups: state.Groups})
+		tx.setPortState(t, port, &PortState{Host: host, Groups: state.Groups, PublicIP: state.PublicIP})
 	case client.OperationPortRegroup:
-		tx.setPortState(t, port, &PortState{Host: state.Host, Groups: operation.Groups})
+		tx.setPortState(t, port, &PortState{Host: state.Host, Groups: operation.Groups, PublicIP: state.PublicIP})
 	default:
 		tx.setPortState(t, port, nil)
 	}
 	return nil
 }
 
-// setPortState creates or updates port, or deletes it if state is nil.
+// setPortState creates or updates port, or deletes it if state is nil. It sets state.SharedIP.
 func (tx *transaction) setPortState(t *tenant, port *Port, state *PortState) {
 	network, owner := port.Network, port
 	if state == nil {
 		owner = nil
 	} else {
 		network.addPortCount(tx.Version, state.Host, 1)
+		if state.SharedIP = nil; state.PublicIP == nil {
+			state.SharedIP = network.sharedIP
+		}
 	}
-	if previous := port.GetState(Latest); previous != nil {
+	previous := port.GetState(Latest)
+	if previous != nil {
 		network.addPortCount(tx.Version, previous.Host, -1)
 	}
 	port.states.setValue(tx.Version, state)
@@ -221,6 +243,7 @@ func (tx *transaction) setPortState(t *tenant, port *Port, state *PortState) {
 	network.ports.setValue(tx.Version, port.Name, owner)
 	network.addresses.setValue(tx.Version, port.IP, owner)
 	tx.markNetworkAffected(network)
+	tx.updateGatewayUse(previous, state)
 	tx.Keys = append(tx.Keys, Key{history.KindPort, network.Tenant, port.Name})
 }
 

@@ -18,10 +18,16 @@ const Latest uint64 = math.MaxUint64
 
 // A Model is the desired state at every version. A host is identified by its index.
 type Model struct {
+	// GatewayList and GatewayTable are the provider's two segments. They have a span, and no ports, rules or peers. The gateways
+	// hold both, and the hosts of ports with a public address hold the first.
+	GatewayList, GatewayTable *Network
+
 	hostIndexes map[string]int
 	hosts       []timeline[HostState]
 	tenants     timelineMap[string, *tenant]
 	portsByID   map[uint64]*Port
+	pools       timeline[[]netip.Prefix]
+	allocations timelineMap[netip.Addr, *Allocation] // A released one stays until the next.
 
 	routedNetworks   []*Network
 	transactionCount int
@@ -35,9 +41,10 @@ type HostState struct {
 }
 
 type tenant struct {
-	networks []*Network
-	ports    timelineMap[string, *Port]
-	rules    timelineMap[string, *Rule]
+	networks  []*Network
+	ports     timelineMap[string, *Port]
+	rules     timelineMap[string, *Rule]
+	publicIPs timelineMap[string, *Allocation]
 }
 
 // A Network is one network from its creation to its deletion. A reused name is another Network.
@@ -55,8 +62,9 @@ type Network struct {
 	// lossVersions lists, in order, the versions at which the network lost a host or a peer.
 	lossVersions []uint64
 
-	hostCount       int // Of those with a port at the latest version.
-	lastTransaction int // The Model.transactionCount at which an Effect last listed this network.
+	sharedIP        *Allocation // At the latest version.
+	hostCount       int         // Of those with a port at the latest version.
+	lastTransaction int         // The Model.transactionCount at which an Effect last listed this network.
 }
 
 // A Port is one port from its creation to its deletion. A reused name is another Port.
@@ -74,11 +82,14 @@ type Port struct {
 type PortState struct {
 	Host   int
 	Groups []string
+	// At most one is set: the port's own public IP, or else the one that its network shares.
+	PublicIP, SharedIP *Allocation
 }
 
 // New returns a model with the given hosts and no tenants.
 func New(hostNames []string) *Model {
 	m := &Model{hostIndexes: map[string]int{}, hosts: make([]timeline[HostState], len(hostNames)), portsByID: map[uint64]*Port{}}
+	m.GatewayList, m.GatewayTable = &Network{Name: "gateway-list"}, &Network{Name: "gateway-table"}
 	for index, name := range hostNames {
 		m.hostIndexes[name] = index
 	}

@@ -135,6 +135,14 @@ func (p Packet) IsAllowed(version uint64) bool {
 	return p.evaluateRules(version, false, source, p.Destination) && p.evaluateRules(version, true, destination, p.Source)
 }
 
+// IsAllowedThroughGateway is IsAllowed for a packet of which one end has no Port and is outside. The other Port exists at version.
+func (p Packet) IsAllowedThroughGateway(version uint64) bool {
+	if p.Source.Port == nil {
+		return p.evaluateRules(version, true, p.Destination.Port, p.Source)
+	}
+	return p.evaluateRules(version, false, p.Source.Port, p.Destination)
+}
+
 // evaluateRules reports whether the rules of target's network in one direction allow p.
 func (p *Packet) evaluateRules(version uint64, isIngress bool, target *Port, remote End) bool {
 	targetGroups := target.GetState(version).Groups

@@ -20,6 +20,24 @@ type Segment struct {
 	Rules      []client.Rule // Network, ID and Version are ignored.
 	VirtualIPs []SegmentVirtualIP
 	Routes     []SegmentRoute
+
+	Gateways []Binding
+	Pools    []netip.Prefix
+	Mappings []Mapping
+}
+
+// A Binding is the host to which packets are tunneled.
+type Binding struct {
+	Host   int
+	Fenced bool
+}
+
+// A Mapping is a gateway's entry for a whole public address, or for the block of one port.
+type Mapping struct {
+	Address netip.Addr
+	IsBlock bool
+	PortID  uint64 // 0, like Binding, if the entry has no target.
+	Binding
 }
 
 // A SegmentPort is the forwarding entry of one port.
@@ -30,10 +48,18 @@ type SegmentPort struct {
 	Host   int
 	Fenced bool
 	Groups []string
+
+	PublicIP, SharedIP netip.Addr
 }
 
 // BuildSegment compiles network at version from scratch.
 func (m *Model) BuildSegment(version uint64, network *Network) Segment {
+	switch network {
+	case m.GatewayList:
+		return m.buildGatewayList(version)
+	case m.GatewayTable:
+		return m.buildGatewayTable(version)
+	}
 	return m.buildSegment(version, network, network.ListPorts(version), network.ListRules(version))
 }
 
@@ -61,12 +87,36 @@ func (m *Model) buildSegment(version uint64, network *Network, ports []*Port, ru
 		state := port.GetState(version)
 		segment.Ports = append(segment.Ports, SegmentPort{
 			ID: port.ID, MAC: port.MAC, IP: port.IP, Host: state.Host, Fenced: m.GetHostState(version, state.Host).Fenced, Groups: state.Groups,
+			PublicIP: state.PublicIP.getAddress(), SharedIP: state.SharedIP.getAddress(),
 		})
 	}
 	for _, rule := range rules {
 		segment.Rules = append(segment.Rules, rule.Rule)
 	}
 	segment.addRouting(version, network)
+	return segment
+}
+
+func (m *Model) buildGatewayList(version uint64) (segment Segment) {
+	for _, host := range m.GatewayTable.ListSpan(version) {
+		segment.Gateways = append(segment.Gateways, Binding{host, m.GetHostState(version, host).Fenced})
+	}
+	return segment
+}
+
+func (m *Model) buildGatewayTable(version uint64) Segment {
+	segment := Segment{Pools: m.pools.getValue(version)}
+	for _, allocation := range m.allocations.listValues(version) {
+		if !allocation.isReleased.getValue(version) && allocation.targets.getValue(version).port == nil {
+			segment.Mappings = append(segment.Mappings, Mapping{Address: allocation.Address})
+		}
+	}
+	for _, port := range m.ListPorts(version) {
+		if state := port.GetState(version); state.GetAllocation() != nil {
+			binding := Binding{state.Host, m.GetHostState(version, state.Host).Fenced}
+			segment.Mappings = append(segment.Mappings, Mapping{state.GetAllocation().Address, state.SharedIP != nil, port.ID, binding})
+		}
+	}
 	return segment
 }
 
@@ -77,16 +127,16 @@ func (n *Network) CountEntries(version uint64) int {
 
 // An entryKey identifies an entry within its segment.
 type entryKey struct {
-	kind   byte
-	name   string // Of a rule, or the CIDR of a peer.
-	portID uint64
+	kind byte
+	name string // Of a rule, the CIDR of a peer or pool, or the address of a mapping.
+	id   uint64 // Of a port, or the index of a gateway.
 }
 
 // hashEntries yields the key of each entry of s, and a hash of its key and contents.
 func (s Segment) hashEntries(yield func(entryKey, uint64)) {
 	var buffer []byte
 	addEntry := func(key entryKey, numbers []uint64, texts ...string) {
-		buffer = binary.AppendUvarint(append(buffer[:0], key.kind), key.portID)
+		buffer = binary.AppendUvarint(append(buffer[:0], key.kind), key.id)
 		for _, number := range numbers {
 			buffer = binary.AppendUvarint(buffer, number)
 		}
@@ -101,8 +151,17 @@ func (s Segment) hashEntries(yield func(entryKey, uint64)) {
 		addEntry(entryKey{kind: 'e', name: cidr.String()}, nil)
 	}
 	for _, port := range s.Ports {
-		texts := append(NormalizeGroups(port.Groups), string(port.MAC[:]), port.IP.String())
-		addEntry(entryKey{kind: 'p', portID: port.ID}, []uint64{uint64(port.Host), encodeBool(port.Fenced)}, texts...)
+		texts := append(NormalizeGroups(port.Groups), string(port.MAC[:]), port.IP.String(), port.PublicIP.String(), port.SharedIP.String())
+		addEntry(entryKey{kind: 'p', id: port.ID}, []uint64{uint64(port.Host), encodeBool(port.Fenced)}, texts...)
+	}
+	for _, gateway := range s.Gateways {
+		addEntry(entryKey{kind: 'g', id: uint64(gateway.Host)}, []uint64{encodeBool(gateway.Fenced)})
+	}
+	for _, cidr := range s.Pools {
+		addEntry(entryKey{kind: 'o', name: cidr.String()}, nil)
+	}
+	for _, m := range s.Mappings {
+		addEntry(entryKey{kind: 'm', name: m.Address.String(), id: m.PortID}, []uint64{encodeBool(m.IsBlock), uint64(m.Host), encodeBool(m.Fenced)})
 	}
 	for _, text := range s.Rules {
 		key := entryKey{kind: 'r', name: text.Name}
@@ -140,8 +199,10 @@ func (s Segment) CountDifferences(other Segment) (count int) {
 
 // Summarize returns a value that is equal for equal segments.
 func (s Segment) Summarize() history.SegmentSummary {
-	summary := history.SegmentSummary{CIDR: s.CIDR.String(), EntryCount: 1 + len(s.PeerCIDRs) + len(s.Ports) + len(s.Rules) + len(s.Routes) + len(s.VirtualIPs)}
-	s.hashEntries(func(_ entryKey, hash uint64) { summary.Digest += hash })
+	summary := history.SegmentSummary{CIDR: s.CIDR.String()}
+	s.hashEntries(func(_ entryKey, hash uint64) {
+		summary.EntryCount, summary.Digest = summary.EntryCount+1, summary.Digest+hash
+	})
 	return summary
 }
 

@@ -77,21 +77,41 @@ func summarizeSegment(entries *flowtable.EntrySet, registrations map[Registratio
 		case flowtable.Route:
 			segment.Routes = append(segment.Routes,
 				model.SegmentRoute{Name: value.Name, Destination: value.Destination, PortID: value.PortID, VirtualIPID: value.VirtualIPID})
+		case flowtable.Gateway:
+			segment.Gateways = append(segment.Gateways, convertBinding([]flowtable.Binding{value.Binding}, registrations))
+		case flowtable.Pool:
+			segment.Pools = append(segment.Pools, value.CIDR)
+		case flowtable.Mapping:
+			mapping := model.Mapping{Address: value.Address, IsBlock: value.FirstPort != 0}
+			for _, target := range value.Targets {
+				mapping.PortID, mapping.Binding = target.PortID, convertBinding(target.Bindings[:target.BindingCount], registrations)
+			}
+			segment.Mappings = append(segment.Mappings, mapping)
 		}
 	}
 	return segment.Summarize()
 }
 
-// convertPort gives the port an invalid host unless it has one address, and one binding with a host's current tunnel address.
+// convertPort gives the port an invalid host unless it has one address.
 func convertPort(port flowtable.Port, registrations map[Registration]int) model.SegmentPort {
-	converted := model.SegmentPort{ID: port.ID, MAC: port.MAC, IP: cmp.Or(port.Addresses...), Host: -1, Groups: port.Groups}
-	if len(port.Bindings) == 1 && len(port.Addresses) == 1 {
-		binding := port.Bindings[0]
-		if hostIndex, exists := registrations[Registration{binding.HostID, binding.TunnelAddress}]; exists {
-			converted.Host, converted.Fenced = hostIndex, binding.Fenced
-		}
+	converted := model.SegmentPort{
+		ID: port.ID, MAC: port.MAC, IP: cmp.Or(port.Addresses...), Host: -1, Groups: port.Groups,
+		PublicIP: port.Outside.OneToOne.Address, SharedIP: port.Outside.Shared.Address,
+	}
+	if binding := convertBinding(port.Bindings, registrations); len(port.Addresses) == 1 {
+		converted.Host, converted.Fenced = binding.Host, binding.Fenced
 	}
 	return converted
+}
+
+// convertBinding returns an invalid host unless there is one binding, with a host's current tunnel address.
+func convertBinding(bindings []flowtable.Binding, registrations map[Registration]int) model.Binding {
+	if len(bindings) == 1 {
+		if hostIndex, exists := registrations[Registration{bindings[0].HostID, bindings[0].TunnelAddress}]; exists {
+			return model.Binding{Host: hostIndex, Fenced: bindings[0].Fenced}
+		}
+	}
+	return model.Binding{Host: -1}
 }
 
 func convertRule(rule flowtable.Rule) client.Rule {

@@ -112,10 +112,14 @@ func (driver *Driver) GetLastVersion() uint64 {
 // GetFinishedCount returns the number of changes that have a result.
 func (driver *Driver) GetFinishedCount() int { return int(driver.finishedCount.Load()) }
 
-// CommitHostOperation commits the operation of a fault event after all changes that precede the event.
+// CommitHostOperation commits the operation of a fault event after all changes that precede the event. A change of
+// a gateway's role does not wait, because an allocation may wait for the end of that gateway's fault.
 func (driver *Driver) CommitHostOperation(ctx context.Context, eventIndex int, operation client.Operation) error {
 	p := driver.config.Plan
 	for index := range p.CountSteps(p.Workload.Events[eventIndex].At.Duration()) {
+		if operation.Gateway != nil {
+			break
+		}
 		if err := waitForClose(ctx, driver.steps[index].hasResult); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -175,9 +176,11 @@ func (driver *Driver) getEvent(stepIndex int) *workload.Event {
 	return &driver.config.Plan.Workload.Events[driver.config.Plan.Steps[stepIndex].EventIndex]
 }
 
-// usesQueue is false for a change that names its replica, because a queue selects its own.
+// usesQueue is false for a change that names its replica, because a queue selects its own, and for an allocation, whose
+// rejection during a quarantine is retried.
 func (driver *Driver) usesQueue(event *workload.Event, state *stepState) bool {
-	return !driver.config.SendsOneAtATime && (state.token == nil || state.token.queue != nil) && event.Replica == ""
+	return !driver.config.SendsOneAtATime && (state.token == nil || state.token.queue != nil) && event.Replica == "" &&
+		event.PublicIP == nil && !slices.ContainsFunc(event.Operations, func(operation client.Operation) bool { return operation.PublicIP != nil })
 }
 
 func waitForClose(ctx context.Context, channel <-chan struct{}) error {

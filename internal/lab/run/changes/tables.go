@@ -38,10 +38,20 @@ type entryValue struct {
 	MAC       string       `json:"mac"`
 	Addresses []netip.Addr `json:"addresses"`
 	Groups    []string     `json:"groups"`
-	Bindings  []struct {
-		hostAddress
-		Fenced bool `json:"fenced"`
-	} `json:"bindings"`
+	Bindings  []binding    `json:"bindings"`
+	Outside   struct {
+		OneToOne publicAddress `json:"one_to_one"`
+		Shared   publicAddress `json:"shared"`
+	} `json:"outside"`
+
+	binding
+	CIDR      netip.Prefix `json:"cidr"`
+	FirstPort uint16       `json:"first_port"`
+	Targets   []struct {
+		PortID       uint64    `json:"port_id"`
+		BindingCount int       `json:"binding_count"`
+		Bindings     []binding `json:"bindings"`
+	} `json:"targets"`
 
 	Name        string `json:"name"`
 	Direction   string `json:"direction"`
@@ -65,6 +75,15 @@ type entryValue struct {
 	Destination netip.Prefix `json:"destination"`
 	PortID      uint64       `json:"port_id"`
 	VirtualIPID uint64       `json:"virtual_ip_id"`
+}
+
+type publicAddress struct {
+	Address netip.Addr `json:"address"`
+}
+
+type binding struct {
+	hostAddress
+	Fenced bool `json:"fenced"`
 }
 
 type hostAddress struct {
@@ -118,6 +137,16 @@ func (dump *tableDump) summarizeSegments(hostIndexes map[hostAddress]int) []hist
 		case "route":
 			segment.Routes = append(segment.Routes,
 				model.SegmentRoute{Name: value.Name, Destination: value.Destination, PortID: value.PortID, VirtualIPID: value.VirtualIPID})
+		case "gateway":
+			segment.Gateways = append(segment.Gateways, convertBinding([]binding{value.binding}, hostIndexes))
+		case "pool":
+			segment.Pools = append(segment.Pools, value.CIDR)
+		case "mapping":
+			mapping := model.Mapping{Address: value.Address, IsBlock: value.FirstPort != 0}
+			for _, target := range value.Targets {
+				mapping.PortID, mapping.Binding = target.PortID, convertBinding(target.Bindings[:target.BindingCount], hostIndexes)
+			}
+			segment.Mappings = append(segment.Mappings, mapping)
 		}
 	}
 	var summaries []history.SegmentSummary
@@ -127,19 +156,29 @@ func (dump *tableDump) summarizeSegments(hostIndexes map[hostAddress]int) []hist
 	return summaries
 }
 
-// convertPort gives the port an invalid host unless it has one address, and one binding with a
-// host's current tunnel address.
+// convertPort gives the port an invalid host unless it has one address.
 func (value *entryValue) convertPort(hostIndexes map[hostAddress]int) model.SegmentPort {
-	port := model.SegmentPort{ID: value.ID, IP: cmp.Or(value.Addresses...), Host: -1, Groups: value.Groups}
+	port := model.SegmentPort{
+		ID: value.ID, IP: cmp.Or(value.Addresses...), Host: -1, Groups: value.Groups,
+		PublicIP: value.Outside.OneToOne.Address, SharedIP: value.Outside.Shared.Address,
+	}
 	if mac, err := net.ParseMAC(value.MAC); err == nil {
 		copy(port.MAC[:], mac)
 	}
-	if len(value.Bindings) == 1 && len(value.Addresses) == 1 {
-		if host, exists := hostIndexes[value.Bindings[0].hostAddress]; exists {
-			port.Host, port.Fenced = host, value.Bindings[0].Fenced
-		}
+	if converted := convertBinding(value.Bindings, hostIndexes); len(value.Addresses) == 1 {
+		port.Host, port.Fenced = converted.Host, converted.Fenced
 	}
 	return port
+}
+
+// convertBinding returns an invalid host unless there is one binding, with a host's current tunnel address.
+func convertBinding(bindings []binding, hostIndexes map[hostAddress]int) model.Binding {
+	if len(bindings) == 1 {
+		if host, exists := hostIndexes[bindings[0].hostAddress]; exists {
+			return model.Binding{Host: host, Fenced: bindings[0].Fenced}
+		}
+	}
+	return model.Binding{Host: -1}
 }
 
 func (value *entryValue) convertRule() client.Rule {

@@ -13,6 +13,7 @@ import (
 var tenantOperationTypes = []string{
 	client.OperationRulePut, client.OperationRuleDelete, client.OperationPortRegroup, client.OperationPortDelete, client.OperationPeeringDelete,
 	client.OperationRoutePut, client.OperationRouteDelete, client.OperationVirtualIPPut, client.OperationVirtualIPDelete,
+	client.OperationPublicIPAttach, client.OperationPublicIPDetach, client.OperationPublicIPDelete,
 }
 
 // A tenantToken belongs to a tenant of the topology, and ends with it.

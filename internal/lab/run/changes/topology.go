@@ -22,6 +22,9 @@ const (
 // LoadTopology commits the topology and reads the identities of its ports.
 func (driver *Driver) LoadTopology(ctx context.Context) error {
 	topology := &driver.config.Plan.Workload.Topology
+	if _, err := driver.loadOperations(ctx, (&workload.Topology{Hosts: topology.Hosts, AddressPools: topology.AddressPools}).ListOperations()); err != nil {
+		return err
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(MaxConcurrentLoads)
 	for _, tenants := range GroupTenants(topology.Tenants) {
@@ -43,7 +46,7 @@ func (driver *Driver) LoadTopology(ctx context.Context) error {
 func GroupTenants(tenants []workload.Tenant) (groups [][]workload.Tenant) {
 	operationCount := 0
 	for index, tenant := range tenants {
-		size := 2 + len(tenant.Ports) + len(tenant.Rules) // With the tenant's creation and its token.
+		size := 2 + tenant.CountResources() // With the tenant's creation and its token.
 		if index == 0 || operationCount+size > OperationsPerLoadTransaction {
 			groups, operationCount = append(groups, nil), 0
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -80,6 +81,10 @@ func (driver *Driver) attemptTransaction(ctx context.Context, tx *transaction, r
 	result, err := tx.clients[replica].CommitWithOptions(ctx, tx.Operations, client.CommitOptions{IdempotencyKey: tx.idempotencyKey})
 	attempt := describeResult(err)
 	attempt.Interval, attempt.Replica, attempt.Version = getIntervalSince(start), replica, result.Version
+	if attempt.Status == http.StatusConflict && strings.Contains(attempt.Error, "is quarantined") {
+		// Retrying takes the address as early as the controller allows. The old key would return this rejection.
+		attempt.Outcome, tx.idempotencyKey = history.OutcomeRefused, rand.Text()
+	}
 	driver.recordAttempt(tx, attempt)
 	if ctx.Err() != nil {
 		tx.timeoutCount++

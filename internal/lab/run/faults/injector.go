@@ -207,6 +207,8 @@ func (injector *Injector) runHostEvent(ctx context.Context, host *node, eventInd
 		return commit(client.OperationHostFence, "")
 	case workload.EventHostUnfence:
 		return commit(client.OperationHostUnfence, "")
+	case workload.EventHostGateway:
+		return injector.config.CommitOperation(ctx, eventIndex, client.Operation{Type: client.OperationHostUpdate, Name: host.Name, Gateway: event.Gateway})
 	case workload.EventHostDecommission:
 		return errors.Join(host.updateState(func(s *state) { s.isAbsent = true }), commit(client.OperationHostDecommission, ""))
 	case workload.EventHostReaddress:

@@ -7,6 +7,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sort"
 	"strings"
@@ -92,7 +93,7 @@ func New(w *workload.Workload) (*Plan, error) {
 		}
 		// An invalid change is still sent, and the controller's answer is recorded.
 		_ = p.applyStep(step, index, operations)
-		for _, r := range listResources(event, step.Networks) {
+		for _, r := range listResources(event, step.Effect) {
 			if last, exists := lastSteps[r]; exists && last != index && !slices.Contains(step.Predecessors, last) {
 				step.Predecessors = append(step.Predecessors, last)
 			}
@@ -162,23 +163,29 @@ func (p *Plan) applyStep(step *Step, index int, operations []client.Operation) (
 }
 
 // A resource is what changes must use in order: a tenant's queue of events or, if isStructure is
-// set, the existence and peerings of its networks, which other tenants' changes depend on.
+// set, the existence and peerings of its networks, which other tenants' changes depend on. A public address is one too.
 type resource struct {
 	tenant      string
 	isStructure bool
+	address     netip.Addr
 }
 
-func listResources(event *workload.Event, affectedNetworks []*model.Network) []resource {
+func listResources(event *workload.Event, effect model.Effect) []resource {
 	resources := []resource{{tenant: event.Tenant}}
+	for _, address := range effect.Addresses {
+		resources = append(resources, resource{address: address})
+	}
 	for _, operation := range event.ListOperations() {
 		switch operation.Type {
 		case client.OperationPeeringCreate, client.OperationPeeringDelete:
 			peerTenant, _, _ := strings.Cut(operation.B, "/")
-			resources = append(resources, resource{event.Tenant, true}, resource{peerTenant, true})
+			resources = append(resources, resource{tenant: event.Tenant, isStructure: true}, resource{tenant: peerTenant, isStructure: true})
 		case client.OperationTenantCreate, client.OperationTenantDelete:
 			// Deleting a tenant ends its peerings, which frees their CIDRs for other peers.
-			for _, network := range affectedNetworks {
-				resources = append(resources, resource{network.Tenant, true})
+			for _, network := range effect.Networks {
+				if network.Tenant != "" {
+					resources = append(resources, resource{tenant: network.Tenant, isStructure: true})
+				}
 			}
 		}
 	}

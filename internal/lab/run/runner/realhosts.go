@@ -33,6 +33,8 @@ func selectEmulatedHosts(p *plan.Plan, realCount int) []bool {
 		return make([]bool, hostCount)
 	}
 	s := hostSelection{isEmulated: slices.Repeat([]bool{true}, hostCount), random: rand.New(rand.NewPCG(uint64(p.Workload.Traffic.Seed), 0))}
+	gateways := p.Model.GatewayTable.ListSpan(p.Topology.Version)
+	s.addHosts(gateways, len(gateways), realCount)
 	for _, hosts := range listProbeHosts(p) {
 		s.addHosts(hosts, len(hosts), max(realCount/4, min(realCount, 2)))
 	}

@@ -4,7 +4,7 @@
 // Invariants:
 //   - The packets that originate flows are a function of the workload alone, however they are
 //     divided among shards. A packet is skipped only if its port has no id yet.
-//   - Except for the workload's probes, a flow starts only between two ports on real hosts.
+//   - Except for the workload's probes and outside flows, a flow starts only between two ports on real hosts.
 //   - A packet is recorded before it is sent.
 package traffic
 
@@ -191,6 +191,9 @@ func estimatePeakRate(traffic *workload.Traffic) float64 {
 	}
 	for _, probe := range traffic.ProbeFlows {
 		rate += probe.PacketsPerSecond
+	}
+	for _, flow := range traffic.OutsideFlows {
+		rate += flow.PacketsPerSecond
 	}
 	return rate + traffic.PacketsPerSecond
 }

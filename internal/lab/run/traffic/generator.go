@@ -21,7 +21,7 @@ type flowOrigin struct {
 }
 
 func (o flowOrigin) isProbe() bool {
-	return o.kind == history.FlowProbe || o.kind == history.FlowConfirmation
+	return o.kind == history.FlowProbe || o.kind == history.FlowConfirmation || o.kind == history.FlowOutside
 }
 
 // A flow is a 5-tuple that a port sends. The zero value sends nothing.

@@ -51,7 +51,10 @@ func (driver *Driver) emitPacket(f *flow, host int32) {
 
 // buildDatagram fails while the creation of one of the flow's ports is still in progress.
 func buildDatagram(f *flow) (datagram synthetic.Datagram, ok bool) {
-	source, destination := f.source.Identity.Load(), &synthetic.Identity{MAC: placeholderMAC, IP: f.destinationIP}
+	source, destination := &outsideClient, &synthetic.Identity{MAC: placeholderMAC, IP: f.destinationIP}
+	if f.source != nil {
+		source = f.source.Identity.Load()
+	}
 	if f.destination != nil {
 		destination = f.destination.Identity.Load()
 	}

@@ -18,6 +18,8 @@ type probe struct {
 	first           flow
 	flowCount       int
 	isBidirectional bool
+	// gateway is the host that gets the packets if first.source is nil.
+	gateway int32
 }
 
 type activeProbe struct {
@@ -26,9 +28,13 @@ type activeProbe struct {
 	sentCount int
 }
 
-// listProbes returns the workload's own, confirmation, boundary and routed probes, in order of their start.
+// listProbes returns the workload's own, outside, confirmation, boundary and routed probes, in order of their start.
 func listProbes(p *plan.Plan, population *population) ([]probe, error) {
-	probes := slices.Concat(listConfirmations(p, population), listBoundaryProbes(p, population), listRoutedProbes(p, population))
+	outsideProbes, err := listOutsideProbes(p)
+	if err != nil {
+		return nil, err
+	}
+	probes := slices.Concat(listConfirmations(p, population), listBoundaryProbes(p, population), listRoutedProbes(p, population), outsideProbes)
 	for index, specification := range p.Workload.Traffic.ProbeFlows {
 		start := specification.Start.Duration()
 		tenant, name, _ := strings.Cut(specification.Source, "/")
@@ -66,7 +72,11 @@ func (g *generator) emitProbes(end time.Duration) {
 	}
 	for _, active := range g.activeProbes {
 		for range active.countBetween(g.now, end) {
-			g.sendPacket(&active.flows[active.sentCount%len(active.flows)])
+			if f := &active.flows[active.sentCount%len(active.flows)]; f.source != nil {
+				g.sendPacket(f)
+			} else {
+				g.emitPacket(f, active.gateway)
+			}
 			active.sentCount++
 		}
 	}

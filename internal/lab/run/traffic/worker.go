@@ -122,16 +122,22 @@ func (w *worker) receivePackets(b *batch) error {
 		if !isSwitch || !isIntact && isGatewayReply(&datagram) {
 			return
 		}
-		w.writer.AddDelivery(history.Delivery{
+		delivery := history.Delivery{
 			At: arrival, Packet: received.packetID, PortID: datagram.PortID, Version: datagram.Version,
 			Host: uint32(host), DestinationMAC: datagram.DestinationMAC, IsCorrupt: !isIntact,
-		})
+		}
+		// Any flow leaves the fabric if its port has a public address and its destination is in no connected network.
+		isTranslated := received.packetID != history.UnknownPacket && (datagram.PortID == outsideClient.ID || received.kind == history.FlowOutside)
+		if isTranslated { // The checksum covers the addresses before the translation.
+			delivery.SourceIP, delivery.IsCorrupt = datagram.SourceIP.As4(), false
+		}
+		w.writer.AddDelivery(delivery)
 		if isIntact && datagram.TCPFlags&synthetic.FlagACK != 0 && (datagram.TCPFlags&synthetic.FlagSYN != 0 || received.isProbe()) {
 			receiver := socketKey{datagram.PortID, datagram.SourceIP, datagram.DestinationPort, datagram.SourcePort}
 			b.acknowledgedSockets = append(b.acknowledgedSockets, receiver)
 		}
 		isSelected := w.deliveredCount.Add(1)%replyInterval == 0 || received.isProbe()
-		if isSelected && isIntact && !received.isReply {
+		if isSelected && isIntact && !received.isReply && !isTranslated {
 			reply := synthetic.Datagram{PortID: datagram.PortID, Packet: datagram.BuildReply()}
 			b.replies = append(b.replies, recordedFlow{flowOrigin: received.flowOrigin, datagram: reply, host: host, isReply: true})
 		}

@@ -178,13 +178,15 @@ func (g *generator) attachNetworks(t *tenant, creation client.Operation) {
 	}
 }
 
-// addInitialOperation adds a port or rule of t, or a peering, to the topology.
+// addInitialOperation adds a port, rule or public IP of t, or a peering, to the topology.
 func (g *generator) addInitialOperation(t *tenant, operation client.Operation) {
 	g.applyOperations(operation)
 	if operation.Type == client.OperationPeeringCreate {
 		g.Topology.Peerings = append(g.Topology.Peerings, workload.Peering{A: operation.A, B: operation.B})
 	} else if entry := &g.Topology.Tenants[t.topologyIndex]; operation.Port != nil {
 		entry.Ports = append(entry.Ports, *operation.Port)
+	} else if operation.PublicIP != nil {
+		entry.PublicIPs = append(entry.PublicIPs, *operation.PublicIP)
 	} else {
 		entry.Rules = append(entry.Rules, *operation.Rule)
 	}
