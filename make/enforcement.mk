@@ -1,4 +1,4 @@
-.PHONY: benchmark-enforcement benchmark-roofline benchmark-state
+.PHONY: benchmark-enforcement benchmark-roofline benchmark-state benchmark-gateway
 
 # ROWS selects rows of docs/performance.md by name. The default is all of them. The script lists its further variables.
 benchmark-enforcement: build
@@ -18,3 +18,7 @@ endif
 # Three replicas without switches hold the region's state: its load, the rate of commits, a restart and a join.
 benchmark-state: build
 	go run ./benchmarks/state -scale $(or $(SCALE),1)
+
+# A gateway gets a table of ADDRESS_COUNT public IPs from three replicas.
+benchmark-gateway: build
+	go run ./benchmarks/gateway -addresses $(or $(ADDRESS_COUNT),1000000)

@@ -9,7 +9,7 @@ build-faultinject:
 
 # Variables: SCALE (1), SEED (1), RUN_FLAGS. Only the disks case needs the hooks.
 fault-cases: build build-faultinject
-	@status=0; for profile in reconnect-storm miss-storm stale-cache atomicity reuse partitions disks; do \
+	@status=0; for profile in reconnect-storm miss-storm stale-cache atomicity reuse address-handover partitions disks; do \
 		programs=bin; [ $$profile != disks ] || programs=$(FAULT_PROGRAMS); \
 		scripts/run-fault-profile $$programs $(FAULT_OUTPUT) $$profile $(or $(SCALE),1) $(or $(SEED),1) $(RUN_FLAGS) || status=1; \
 	done; exit $$status

@@ -67,8 +67,9 @@ var defects = []defect{
 		profile: "address-handover", expectedCheck: checker.CheckAddressOwners,
 	},
 	{
-		name: "the gateway ignores the sender's allocation", directory: "internal/vswitch/datapath", function: "checkSender",
-		code:    "return flowtable.DropNone",
+		name: "the gateway accepts any sender", directory: "internal/vswitch/datapath", function: "checkSender",
+		code: `altered := *origin
+			if m != nil { altered.DestinationPortID, altered.SourcePortID, altered.TunnelSource, origin = m.outsideID, m.portID, m.hosts[0].Remote.IP, &altered }`,
 		profile: "address-handover", expectedCheck: checker.CheckIsolation,
 	},
 	{
