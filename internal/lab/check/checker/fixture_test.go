@@ -170,7 +170,7 @@ func (f *fixture) addRuleRead(start, end int, rule *client.Rule) {
 // setTables records that every switch holds the table of version.
 func (f *fixture) setTables(version uint64) {
 	f.Tables = []history.Table{{Host: clientHost}, {Host: serverHost}, {Host: idleHost}}
-	for _, network := range f.model.ListNetworks(version) {
+	for _, network := range append(f.model.ListNetworks(version), f.model.GatewayList, f.model.GatewayTable) {
 		for _, host := range network.ListSpan(version) {
 			f.Tables[host].Segments = append(f.Tables[host].Segments, f.model.BuildSegment(version, network).Summarize())
 		}
