@@ -109,6 +109,7 @@ func TestNewReplicaFetchesHistoryAndRefusesOldReadsMeanwhile(t *testing.T) {
 
 func TestVersionsThatNoReplicaHasAreGone(t *testing.T) {
 	runWithReplica(t, DefaultRetention, func(c *testCluster, a *testReplica) {
+		a.stop()
 		state := a.copyState()
 		replicas := []*testReplica{c.startReplica("b", a.copyState(), vfs.NewMem()), c.startReplica("a", state, vfs.NewMem())}
 		c.createPorts("acme", 5)
