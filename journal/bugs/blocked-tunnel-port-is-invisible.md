@@ -6,6 +6,6 @@ No status, counter or log showed a firewall that dropped the tunnel port.
 - **Found by:** an independent check of guests and hosts.
 - **Symptom:** All packets between two hosts were lost, while both were ready.
 - **Cause:** The switch probed each path, and ignored a probe without an answer.
-- **Fix:** It counts `unanswered_probes`, and logs a warning with the peer's address when the answers stop.
-- **Limit:** A path is probed at its first use, and while it carries packets over 576 bytes. A later fault on a path with only smaller packets stays unseen.
-- **Test:** `TestBlockedTunnelIsReportedOncePerOutage`.
+- **Fix:** A switch checks each peer that gets traffic and sends none, and reports those that do not answer. The controller calls a tunnel blocked if it hears both switches.
+- **Limit:** Only a tunnel that carries traffic, or is traced, is checked. A fault of only some ECMP paths stays unseen.
+- **Test:** `TestBlockedTunnelIsReportedOncePerOutage`, `TestBlockedTunnelIsReportedUnlessItsHostIsDown`.

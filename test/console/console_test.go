@@ -121,6 +121,29 @@ func TestConsoleShowsPublicAddresses(t *testing.T) {
 	b.waitForText("198.51.100.7 to "+tenantName+"/client", "Gateway for 203.0.113.0", "ingress_denied")
 }
 
+func TestConsoleShowsRoutesAndVirtualIPs(t *testing.T) {
+	b := startBrowser(t)
+	fabric := startCluster(t)
+	_, err := fabric.Client.Commit(t.Context(),
+		client.Operation{Type: client.OperationVirtualIPPut, Tenant: tenantName, VirtualIP: &client.VirtualIP{Name: "pair", Network: "main", Ports: []string{}}},
+		client.Operation{Type: client.OperationRoutePut, Tenant: tenantName, Route: &client.Route{
+			Name: "office", Network: "main", DestinationCIDR: "192.168.0.0/16", NextHop: client.NextHop{VirtualIP: "pair"},
+		}},
+		client.Operation{Type: client.OperationRulePut, Tenant: tenantName, Rule: &client.Rule{
+			Name: "ping", Network: "main", Direction: "ingress", Priority: 7, Action: "allow", Protocol: "icmp", ICMPType: new(0),
+		}})
+	require.NoError(t, err)
+	b.loadURL(fabric.GetURLs()[0])
+	b.signIn(fabric.Token)
+	b.waitForText("Connected hosts")
+	b.evaluate("location.hash = '#/tenants/' + encodeURIComponent(%q)", tenantName)
+	b.waitForText("192.168.0.0/16", "virtual IP pair", "Virtual IPs", "icmp type 0")
+	b.clickElement("td [href$='port=client']")
+	b.setInput("[name=destination_ip]", "192.168.0.1")
+	b.clickElement("[type=submit]")
+	b.waitForText("(route office)")
+}
+
 func TestTenantConsole(t *testing.T) {
 	b := startBrowser(t)
 	fabric := startCluster(t)

@@ -24,13 +24,19 @@ const virtualIP = "10.0.0.100"
 type failoverPair struct {
 	*fixture
 	client, primary, backup *guest
+	// serviceIP is the address that the client uses.
+	serviceIP string
 }
 
-func startFailoverPair(t *testing.T) *failoverPair {
+func requireKeepalived(t *testing.T) {
 	if err := testbed.CheckRequirements("keepalived"); err != nil {
 		t.Skipf("SKIPPED the tests of virtual IPs: %v", err)
 	}
-	p := &failoverPair{fixture: startFixture(t)}
+}
+
+func startFailoverPair(t *testing.T) *failoverPair {
+	requireKeepalived(t)
+	p := &failoverPair{fixture: startFixture(t), serviceIP: virtualIP}
 	p.createTenant("red", "10.0.0.0/24")
 	p.client, p.primary, p.backup = p.startGuest("red", "client", "10.0.0.2", 0), p.startGuest("red", "primary", "10.0.0.3", 1),
 		p.startGuest("red", "backup", "10.0.0.4", 0)
@@ -77,10 +83,11 @@ func (p *failoverPair) waitForOwner(owner *guest) {
 	testutil.WaitUntil(p.t, owner.Name+" has the address", owner.hasVirtualIP)
 	start := time.Now()
 	testutil.WaitUntil(p.t, owner.Name+" answers", func() bool {
-		output, _ := p.client.Run(buildCurl(virtualIP, "0.1")...)
+		output, _ := p.client.Run(buildCurl(p.serviceIP, "0.1")...)
 		return output == owner.Name
 	})
 	p.t.Logf("%s answered %v after it had the address", owner.Name, time.Since(start))
+	require.Less(p.t, time.Since(start), *maxOutage)
 }
 
 func TestVirtualIPFollowsKeepalivedWithoutController(t *testing.T) {
@@ -146,4 +153,44 @@ func TestVirtualIPNeedsPermissionOfItsCandidate(t *testing.T) {
 	require.Equal(t, slices.Repeat([]string{"deliver red/backup office"}, 3), p.traceRequest("192.168.0.1"))
 	p.enforceOperations(client.Operation{Type: client.OperationVirtualIPDelete, Tenant: "red", Name: "web"})
 	p.requireDrop(p.client, 0, "no_destination", buildPing("192.168.0.1")...)
+}
+
+func TestPublicIPFollowsKeepalivedWithoutController(t *testing.T) {
+	requireKeepalived(t)
+	const publicIP = "203.0.113.30"
+	f := startOutsideFixture(t, 2)
+	p := &failoverPair{fixture: f.fixture, client: f.remote, serviceIP: publicIP}
+	p.primary, p.backup = p.startGuest("red", "primary", "10.0.0.13", 1), p.startGuest("red", "backup", "10.0.0.14", 0)
+	for _, candidate := range []*guest{p.primary, p.backup} {
+		candidate.serveHTTP(80, candidate.Name)
+		p.allowPrefix(candidate.Name, "0.0.0.0/0")
+	}
+	p.putCandidates("primary", "backup")
+	f.attachAddress("red", "pair", publicIP, client.PublicIPTarget{VirtualIP: "web"})
+	f.remote.serveClientAddress()
+	require.NoError(t, p.Controller.Signal(syscall.SIGKILL))
+	primary := p.startKeepalived(p.primary, 200, "")
+	p.startKeepalived(p.backup, 100, "")
+	testutil.WaitUntil(t, "the primary alone has the address", func() bool { return p.primary.hasVirtualIP() && !p.backup.hasVirtualIP() })
+	// A gateway holds its first packets until it knows the owner. One echo request gets no second chance.
+	f.remote.requirePingAtOnce(publicIP)
+	p.waitForOwner(p.primary)
+	require.Equal(t, publicIP, p.primary.runUntilSuccess(append(buildCurl(testbed.ClientIP, "10"), "--interface", virtualIP)...))
+	require.Equal(t, sharedIP, p.primary.runUntilSuccess(buildCurl(testbed.ClientIP, "10")...))
+	require.Equal(t, "primary", f.downloader.runUntilSuccess(buildCurl(publicIP, "10")...))
+
+	require.NoError(t, primary.Signal(syscall.SIGTERM))
+	p.waitForOwner(p.backup)
+	require.NoError(t, primary.Wait(t.Context()))
+	p.startKeepalived(p.primary, 200, "")
+	p.waitForOwner(p.primary)
+	require.NoError(t, p.Switches[1].Signal(syscall.SIGKILL))
+	p.waitForOwner(p.backup)
+	f.remote.requirePing(publicIP, "-s", "5000")
+}
+
+func (g *guest) requirePingAtOnce(ip string) {
+	g.t.Helper()
+	output, err := g.Run(buildPing(ip, "-W", "30")...)
+	require.NoError(g.t, err, output)
 }

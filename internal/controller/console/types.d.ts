@@ -55,7 +55,14 @@ interface Rule {
 
 interface Peering { a: string; b: string; a_id?: number; b_id?: number; state: string }
 
-interface Policy { tenant: Tenant; networks: Network[]; ports: Port[]; rules: Rule[]; peerings: Peering[]; public_ips?: PublicIP[] }
+interface Route { name: string; network: string; destination_cidr: string; next_hop: { port?: string; virtual_ip?: string } }
+
+interface VirtualIP { name: string; network: string; ip: string; ports: string[] }
+
+interface Policy {
+  tenant: Tenant; networks: Network[]; ports: Port[]; rules: Rule[]; peerings: Peering[];
+  public_ips?: PublicIP[]; routes?: Route[]; virtual_ips?: VirtualIP[];
+}
 
 interface Trace { desired: TraceResult; source?: TraceResult; destination?: TraceResult; public_address?: string; gateways?: TraceResult[] }
 

@@ -5,8 +5,11 @@ import { createBadge, createElement, createField, createForm, createLink, create
 import { compareNames, formatAddresses, formatNumber } from "./format.js";
 import { createHostLinks } from "./hosts.js";
 import { createPublicIPSection, describeOutside } from "./outside.js";
+import { createRoutingSections } from "./routes.js";
 import { createFilteredSection, getTableState } from "./table.js";
 import { getTraceLocation } from "./trace.js";
+
+const KINDS_WITH_SECTION = ["networks", "peerings", "rules", "ports", "public_ips", "routes", "virtual_ips"];
 
 /** A longer list is shown in pages, or keeps the order of the API. */
 const MAX_SORTED_ROWS = 5000;
@@ -92,6 +95,7 @@ export async function renderTenant({ identity, name, view }) {
       "": (port) => createElement("a", { href: getTraceLocation({ tenant: name, port: port.name }) }, "Trace"),
     }),
     createPublicIPSection(view, policy.public_ips),
+    ...createRoutingSections(view, policy),
     ...createOtherSections(view, policy),
   ];
 }
@@ -103,7 +107,7 @@ export async function renderTenant({ identity, name, view }) {
  */
 function createOtherSections(view, policy) {
   return Object.entries(policy)
-    .filter(([key, value]) => Array.isArray(value) && value.length > 0 && !["networks", "peerings", "rules", "ports", "public_ips"].includes(key))
+    .filter(([key, value]) => Array.isArray(value) && value.length > 0 && !KINDS_WITH_SECTION.includes(key))
     .map(([key, /** @type {Record<string, unknown>[]} */ resources]) => {
       /** @type {Columns<Record<string, unknown>>} */
       const columns = {};

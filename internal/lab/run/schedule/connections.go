@@ -32,6 +32,9 @@ type connection struct {
 	client, server endpoint
 	delivered      chan synthetic.Datagram
 	segmentCount   int
+	// tenant and trace describe its first packet.
+	tenant string
+	trace  client.TraceRequest
 }
 
 // transmitSegment sends a segment until the other end receives it.
@@ -108,7 +111,8 @@ func (r *run) openConnections() (connections []*connection) {
 		request.Sequence, reply.Sequence = r.random.Uint32(), r.random.Uint32()
 		connections = append(connections, &connection{
 			client: endpoint{r.machines[clientIndex], request}, server: endpoint{r.machines[serverIndex], reply},
-			delivered: make(chan synthetic.Datagram, 16),
+			delivered: make(chan synthetic.Datagram, 16), tenant: network.Deletion.Tenant,
+			trace: client.TraceRequest{Port: source.Name, DestinationIP: destination.IP, Protocol: client.ProtocolTCP, DestinationPort: serverPort},
 		})
 	}
 	r.tasks.Go(func() { r.dispatchSegments(connections) })

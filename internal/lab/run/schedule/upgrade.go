@@ -34,7 +34,7 @@ func (r *run) upgradeCluster(programDirectories []string) {
 	for _, n := range []*node{members[0].node, members[1].node, members[2].node, machines[0].node, machines[1].node} {
 		steps = append(steps, func() { u.restartNode(n) }, u.checkRefusals)
 	}
-	steps = append(steps, func() {
+	steps = append(steps, u.checkTraces, func() {
 		r.deployment.ProgramDirectory = programDirectories[0]
 		r.cutOffMachine(machines[1])
 		r.cutOffMachine(machines[2])
@@ -71,6 +71,19 @@ func (u *upgrade) startTraffic() {
 func (u *upgrade) checkTraffic() {
 	u.checkConnections(u.connections)
 	u.waitForCanaries()
+}
+
+// checkTraces requires that an upgraded switch finds the tunnel to one of the release open, by its probes.
+func (u *upgrade) checkTraces() {
+	for _, traced := range u.connections {
+		u.waitUntil(checkConnections, func(ctx context.Context) error {
+			trace, err := u.listMembers()[0].Client.Trace(ctx, traced.tenant, traced.trace)
+			if err == nil && (trace.Source.Verdict != client.VerdictDeliver || trace.Destination.Verdict != client.VerdictDeliver) {
+				err = fmt.Errorf("trace %+v has source=%+v and destination=%+v", traced.trace, *trace.Source, *trace.Destination)
+			}
+			return err
+		})
+	}
 }
 
 // restartNode restarts n with the new programs, which must then catch up with a change.
