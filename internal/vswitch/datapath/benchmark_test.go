@@ -3,10 +3,12 @@ package datapath
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket/layers"
 
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
 type discardingPorts struct{ portWriter }
@@ -36,4 +38,28 @@ func BenchmarkPipeline(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkProbe measures what answering a probe takes from a busy worker, its system calls and the loopback delivery included.
+func BenchmarkProbe(b *testing.B) {
+	const burstSize = 64
+	host := newFixture(b, 1).hosts[0]
+	request := packet.Probe{
+		ID: 1, Length: packet.MinProbeLength, ReplyPort: host.config.SyntheticPeerAddress.Port(),
+		Status: &packet.ProbeStatus{ClusterTag: host.clusterTag, Interval: time.Second},
+	}.Encode()
+	var workTime time.Duration
+	for b.Loop() {
+		for range burstSize {
+			host.sendDatagram(host.config.TunnelAddress, request)
+		}
+		start := time.Now()
+		for host.workers[0].processBatch([]uint64{tunnelToken}) {
+		}
+		workTime += time.Since(start)
+		for range burstSize {
+			host.receiveDatagram()
+		}
+	}
+	b.ReportMetric(float64(workTime.Nanoseconds())/float64(b.N*burstSize), "ns/probe")
 }

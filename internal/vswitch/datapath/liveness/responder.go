@@ -11,7 +11,8 @@ import (
 
 const (
 	// Above maxRequestRate requests per second, a switch tells its peers to lengthen their intervals, up to maxInterval.
-	maxRequestRate = 11_000
+	// At 8 µs of CPU time in BenchmarkProbe, that rate takes 5% of a core.
+	maxRequestRate = 6_000
 	maxInterval    = 10 * time.Second
 	loadWindow     = time.Second
 

@@ -1,0 +1,38 @@
+# The probe between switches
+
+## Problem
+
+Three features need to know, without a controller, whether a peer switch answers: the selection of gateways, the report of blocked tunnels, and the ownership of virtual IPs.
+A dead gateway should be noticed within about 1 s, and a gateway should spend at most 5% of a core on the probes of 30,000 hosts.
+[Packet internals](../docs/development/packet-internals.md#probes) has the resulting protocol.
+
+## Decisions
+
+| Part | Chosen | Rejected |
+| --- | --- | --- |
+| Schedule | A check when traffic goes to a peer and none has come back. | Periodic sessions as in BFD. At three packets a second, a gateway would get 90,000 a second from idle hosts. |
+| Received traffic | It postpones a check by at most 15 intervals. | It replaces the check. A tunnel that is blocked in one direction would never be reported. |
+| Forgery | Only a reply with the check's random id changes state. A notification only starts a check. | Pushed state, which would need authentication and an order. |
+| Format | An extension of the path MTU probe, which a switch of 0.3.0 answers. Such a peer counts as reachable. | A new packet type, for which an old peer's silence would look like a blocked tunnel. |
+| Socket | The tunnel's. A reply proves that the tunnel port is open and that a worker runs. | A socket and goroutine of its own, which would answer for a stuck data path. |
+| Overload | The responder estimates its requesters by Little's law and returns the least interval. It keeps no state for them. | Dropping requests, which makes a busy gateway look dead. Gateways that announce each other's failure, which needs a list of users. |
+
+## Measurements
+
+All are from one shared machine with a load average of 40 to 100, over loopback. A send there includes the delivery to the receiving socket.
+
+| What | Method | Result |
+| --- | --- | --- |
+| Answering one request on a busy worker | `BenchmarkProbe` with a CPU profile | 8 µs of CPU time, 80% of it in `sendto`; 9 to 13 µs elapsed |
+| Requests of 30,000 hosts that receive nothing | `TestGatewayLimitsTheRequestsOfARegion`, in virtual time | At most 6,000 a second |
+| Noticing a dead gateway | Virtual time, below that rate | At most 1.01 s |
+| A switch that gets nothing but requests | `getrusage`, `GOMAXPROCS=1` | 11% of a core at 1,000 a second, 26% at 3,000, 62% at 11,000 |
+
+The first limit was 11,000 requests a second, from an estimate of 4 µs for each. The measurement halved it.
+
+## What remains
+
+- Both goals hold together for up to 4,200 requesters of one gateway. Above that the interval grows: a failure is noticed after about 1.6 s with 7,500, and 5.3 s with 30,000.
+  With symmetric ECMP, at most a quarter of the hosts send to a gateway without receiving from it.
+- The budget holds only for a worker that is awake anyway. On an otherwise idle gateway each request pays for a wake-up, and a dedicated worker polls continuously from 3,000 requests a second.
+- Each reply is one system call. Sending them with the worker's batch has not been tried.
