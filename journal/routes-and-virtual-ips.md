@@ -9,7 +9,7 @@
 | ICMP type and code | They take the destination port's field in the rule and the cache key, so a type is a port range. | Fields of their own, which add a dimension to the classifier and a word to the key. |
 | Loops | A next hop's packets take no route to itself. The controller rejects, and names, a route whose destination contains its next hop's address. | Recursive resolution of next hops, which needs a search for cycles in each transaction. |
 | A deleted next hop | Its route drops the packets. | Falling back to a shorter prefix, which would bypass a firewall VM. |
-| A port with a public IP | It prefers that to a route for `0.0.0.0/0`, and to no other. | Always the route. A NAT VM could then not reach the outside. |
+| A port with a public IP | It prefers that to a route for `0.0.0.0/0`, and to no other. | Always the route. Replies to connections from outside would leave through the NAT VM. |
 | The owner | Two cached lookups: the virtual IP, and then the decision for its owner. | The owner within the cached decision. Each failover would invalidate the cache, and liveness could widen what the table permits. |
 | First use of a virtual IP | The worker holds the frames for one round trip. | Dropping them, which costs a TCP client 1 s. Watching every virtual IP from every host. |
 | No claim | The last owner keeps the traffic while the table permits it. | Dropping it whenever probes are lost. |

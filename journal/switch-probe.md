@@ -24,15 +24,16 @@ All are from one shared machine with a load average of 40 to 100, over loopback.
 | What | Method | Result |
 | --- | --- | --- |
 | Answering one request on a busy worker | `BenchmarkProbe` with a CPU profile | 8 µs of CPU time, 80% of it in `sendto`; 9 to 13 µs elapsed |
-| Requests of 30,000 hosts that receive nothing | `TestGatewayLimitsTheRequestsOfARegion`, in virtual time | At most 6,000 a second |
+| Requests of 30,000 hosts that receive nothing | `TestGatewayLimitsTheRequestsOfARegion`, in virtual time | About 5,500 a second, from 20 s after all start at once. The first 2 s have 30,000 each. |
 | Noticing a dead gateway | Virtual time, below that rate | At most 1.01 s |
 | A switch that gets nothing but requests | `getrusage`, `GOMAXPROCS=1` | 11% of a core at 1,000 a second, 26% at 3,000, 62% at 11,000 |
 
-The first limit was 11,000 requests a second, from an estimate of 4 µs for each. The measurement halved it.
+The first limit was 11,000 requests a second, from an estimate of 4 µs for each. The measurement halved it. At the lower limit, an average over 2 s
+made the rate oscillate between 0 and 18,000, so the average now spans two intervals.
 
 ## What remains
 
-- Both goals hold together for up to 4,200 requesters of one gateway. Above that the interval grows: a failure is noticed after about 1.6 s with 7,500, and 5.3 s with 30,000.
+- Both goals hold together for about 3,400 requesters of one gateway. Above that the interval grows: by calculation, a failure is noticed within 1.9 s with 7,500, and 6.6 s with 30,000.
   With symmetric ECMP, at most a quarter of the hosts send to a gateway without receiving from it.
 - The budget holds only for a worker that is awake anyway. On an otherwise idle gateway each request pays for a wake-up, and a dedicated worker polls continuously from 3,000 requests a second.
 - Each reply is one system call. Sending them with the worker's batch has not been tried.

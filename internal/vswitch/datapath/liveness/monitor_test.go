@@ -282,8 +282,8 @@ func TestGatewayLimitsTheRequestsOfARegion(t *testing.T) {
 			})
 			return count / secondCount
 		}
-		countRequests(10)
-		require.InDelta(t, 0.85*maxRequestRate, countRequests(6), 0.15*maxRequestRate)
+		countRequests(23)
+		require.InDelta(t, 0.9*maxRequestRate, countRequests(7), 0.15*maxRequestRate)
 	})
 }
 

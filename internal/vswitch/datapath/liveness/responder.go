@@ -205,7 +205,8 @@ func (m *Monitor) AnswerRequest(requester netio.Address, request *packet.ProbeSt
 // addLoad estimates the number of requesters without state for each: by Little's law, it is the rate of requests times their interval.
 func (m *Monitor) addLoad(interval, now time.Duration) {
 	if elapsed := now - m.windowStart; elapsed >= loadWindow {
-		weight := min(elapsed.Seconds()/(2*loadWindow.Seconds()), 1)
+		// The average spans two intervals. A shorter one follows the bursts of synchronized requesters, and sustains them.
+		weight := min(elapsed.Seconds()/(2*max(loadWindow.Seconds(), m.requesterCount/maxRequestRate)), 1)
 		m.requesterCount += weight * (m.intervalSum.Seconds()/elapsed.Seconds() - m.requesterCount)
 		m.windowStart, m.intervalSum = now, 0
 	}
