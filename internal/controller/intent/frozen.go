@@ -1,15 +1,12 @@
 package intent
 
 import (
-	"slices"
-
 	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // FreezeNetworks returns a State on which the networks of s can be compiled as they are now, concurrently and without the lock of s. It
 // has the shared tables, and the hosts and networks by id. It copies no record.
 func (s *State) FreezeNetworks() *State {
-	const tenantsPerTask = 1024
 	s.forkMutex.Lock() // See ForkTenant.
 	defer s.forkMutex.Unlock()
 	frozen := &State{
@@ -26,18 +23,14 @@ func (s *State) FreezeNetworks() *State {
 		id    uint64
 		index *networkIndex
 	}
-	tasks := slices.Collect(slices.Chunk(s.tenantsByName.Ordered.Values(), tenantsPerTask))
-	copies := make([][]copiedNetwork, len(tasks))
-	_ = collection.RunParallel(len(tasks), func(task int) error {
-		for _, original := range tasks[task] {
-			tenant := original.copyWithoutNetworks()
-			for network := range collection.IterateValues(&original.networks) {
-				copies[task] = append(copies[task], copiedNetwork{network.ID, network.copyForTenant(tenant)})
-			}
+	copies := mapTenants(s, func(copies []copiedNetwork, original *tenantIndex) []copiedNetwork {
+		tenant := original.copyWithoutNetworks()
+		for network := range collection.IterateValues(&original.networks) {
+			copies = append(copies, copiedNetwork{network.ID, network.copyForTenant(tenant)})
 		}
-		return nil
+		return copies
 	})
-	for network := range collection.FlattenSequence(slices.Values(copies), slices.Values) {
+	for network := range copies {
 		frozen.networksByID[network.id] = network.index
 	}
 	return frozen

@@ -199,13 +199,32 @@ func (k *recordKind[R]) captureAll(s *State) iter.Seq[*R] {
 }
 
 func (k *recordKind[R]) captureTenantTables(s *State) iter.Seq[record.Table[R]] {
-	tables := make([]record.Table[R], 0, min(k.count(s), len(s.tenantsByID)))
-	for tenant := range collection.IterateValues(&s.tenantsByName.Ordered) {
-		if table := k.getTenantTable(tenant); table.Len() > 0 {
-			tables = append(tables, table.Copy())
-		}
+	if k.count(s) == 0 {
+		return slices.Values([]record.Table[R]{})
 	}
-	return slices.Values(tables)
+	return mapTenants(s, func(tables []record.Table[R], tenant *tenantIndex) []record.Table[R] {
+		if table := k.getTenantTable(tenant); table.Len() > 0 {
+			return append(tables, table.Copy())
+		}
+		return tables
+	})
+}
+
+// mapTenants returns, in the order of the tenants' names, what appendResults has appended for each. The calls run in parallel,
+// because each misses the CPU cache while the applier waits.
+func mapTenants[T any](s *State, appendResults func(results []T, tenant *tenantIndex) []T) iter.Seq[T] {
+	const tenantsPerTask = 2048
+	tasks := slices.Collect(slices.Chunk(s.tenantsByName.Ordered.Values(), tenantsPerTask))
+	results := make([][]T, len(tasks))
+	_ = collection.RunParallel(len(tasks), func(task int) error {
+		appended := make([]T, 0, len(tasks[task]))
+		for _, tenant := range tasks[task] {
+			appended = appendResults(appended, tenant)
+		}
+		results[task] = appended
+		return nil
+	})
+	return collection.FlattenSequence(slices.Values(results), slices.Values)
 }
 
 // captureMessages is captureAll for a snapshot. A message may be overwritten by the next.

@@ -30,7 +30,11 @@ func (s *State) Snapshot() *Snapshot {
 	if !s.HasLevel(Level2) {
 		return &Snapshot{s.Version(), snapshotFormat1, s.captureFormat1()}
 	}
-	captured := collection.MapSlice(snapshotSections, func(section snapshotSection) iter.Seq[record.Message] { return section.capture(s) })
+	captured := make([]iter.Seq[record.Message], len(snapshotSections))
+	_ = collection.RunParallel(len(captured), func(index int) error { // The applier waits, and several sections visit every tenant or network.
+		captured[index] = snapshotSections[index].capture(s)
+		return nil
+	})
 	return &Snapshot{s.Version(), snapshotFormat2, func(writer io.Writer) error { return encodeSections(writer, captured) }}
 }
 

@@ -53,7 +53,7 @@ const lastLevel3Section = 19
 // A snapshotSection stores one part of the state in one field of storedpb.Snapshot.
 type snapshotSection struct {
 	number protowire.Number
-	// capture has exclusive access to the state and must be quick. Later writes must not change its sequence.
+	// capture has exclusive access to its own part of the state, may read the rest, and must be quick. Later writes must not change its sequence.
 	// A message of the sequence may be overwritten by the next.
 	capture func(*State) iter.Seq[record.Message]
 	// newLoader returns a function that adds one element of that sequence, or of an increment, to a state.

@@ -20,8 +20,8 @@ var tenantKind = &recordKind[Tenant]{
 		return recordIdentity{id: tenant.ID, version: tenant.Version, tenantID: tenant.ID, name: tenant.Name}
 	},
 	captureRecords: func(s *State) iter.Seq[*Tenant] {
-		tenants := collection.MapSlice(s.tenantsByName.Ordered.Values(), func(tenant *tenantIndex) *Tenant { return tenant.Tenant })
-		return collection.SortLater(slices.Values(tenants), func(tenant *Tenant) uint64 { return tenant.ID })
+		tenants := mapTenants(s, func(tenants []*Tenant, tenant *tenantIndex) []*Tenant { return append(tenants, tenant.Tenant) })
+		return collection.SortLater(tenants, func(tenant *Tenant) uint64 { return tenant.ID })
 	},
 	isConsistent: func(s *State, tenant *Tenant) bool {
 		return s.tenantsByID[tenant.ID] == nil && s.tenantsByName.Find(tenant.Name) == nil

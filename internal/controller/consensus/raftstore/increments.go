@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
@@ -26,21 +27,33 @@ type Increment struct {
 	Changes     []byte
 }
 
+// incrementBuffers is the memory that one call of SaveIncrement leaves to the next.
+type incrementBuffers struct {
+	changes    bytes.Buffer
+	compressed []byte
+	compressor *zstd.Encoder
+}
+
+var incrementBufferPool = sync.Pool{New: func() any {
+	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)) // Only invalid options fail.
+	return &incrementBuffers{compressor: compressor}
+}}
+
 // SaveIncrement durably stores the changes from previousIndex up to header.Index, which must be committed. It returns their size before
 // and after compression.
 func (s *Store) SaveIncrement(previousIndex uint64, header Header, writeChanges func(io.Writer) error) (size, fileSize int64, _ error) {
-	var changes bytes.Buffer
-	if err := writeChanges(&changes); err != nil {
+	buffers := incrementBufferPool.Get().(*incrementBuffers)
+	defer incrementBufferPool.Put(buffers)
+	changes := &buffers.changes
+	changes.Reset()
+	if err := writeChanges(changes); err != nil {
 		return 0, 0, err
 	}
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
-	if err != nil {
-		return 0, 0, err
-	}
+	buffers.compressed = buffers.compressor.EncodeAll(changes.Bytes(), buffers.compressed[:0])
 	header.PreviousIndex = previousIndex
 	staged, err := StageSnapshot(s.directory, func(file io.Writer) error {
 		return EncodeSnapshot(file, header, func(state io.Writer) error {
-			_, err := state.Write(compressor.EncodeAll(changes.Bytes(), nil))
+			_, err := state.Write(buffers.compressed)
 			return err
 		})
 	})

@@ -35,6 +35,7 @@ func getCodec[R any]() *Codec[R] { return codecs[reflect.TypeFor[R]()].(*Codec[R
 
 // MessageBuffers holds the messages of the frequent kinds, so that encoding them allocates nothing.
 type MessageBuffers struct {
+	tenant               storedpb.Tenant
 	port                 storedpb.Port
 	rule                 storedpb.Rule
 	portRange            storedpb.PortRange

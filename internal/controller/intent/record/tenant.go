@@ -34,13 +34,17 @@ func (t *Tenant) IsForeignRequest(peering *Peering) bool {
 // TenantCodec is the stored form of a Tenant.
 var TenantCodec = newCodec(encodeTenant, decodeTenant)
 
-func encodeTenant(t *Tenant, _ *MessageBuffers) *storedpb.Tenant {
-	return &storedpb.Tenant{
+func encodeTenant(t *Tenant, buffers *MessageBuffers) *storedpb.Tenant {
+	buffers.tenant = storedpb.Tenant{
 		Id: t.ID, Version: t.Version, Name: t.Name, CreatedVersion: t.CreatedVersion, NotifiedVersion: t.NotifiedVersion,
 		MaxNetworks: uint32(t.Quota.MaxNetworks), MaxPorts: uint32(t.Quota.MaxPorts), MaxRules: uint32(t.Quota.MaxRules),
 		MaxPeerings: uint32(t.Quota.MaxPeerings), ChangesPerSecond: uint32(t.Quota.ChangesPerSecond),
-		MaxTableBytes: uint32(t.Quota.MaxTableBytes), Limits: encodeLaterLimits(&t.Quota),
+		MaxTableBytes: uint32(t.Quota.MaxTableBytes),
 	}
+	if t.Quota != (apitypes.Quota{}) { // Every change writes its tenant, and reflection would be most of that.
+		buffers.tenant.Limits = encodeLaterLimits(&t.Quota)
+	}
+	return &buffers.tenant
 }
 
 func decodeTenant(m *storedpb.Tenant) *Tenant {
@@ -51,7 +55,9 @@ func decodeTenant(m *storedpb.Tenant) *Tenant {
 			MaxPeerings: int(m.MaxPeerings), ChangesPerSecond: int(m.ChangesPerSecond), MaxTableBytes: int(m.MaxTableBytes),
 		},
 	}
-	decodeLaterLimits(&tenant.Quota, m.Limits)
+	if len(m.Limits) > 0 {
+		decodeLaterLimits(&tenant.Quota, m.Limits)
+	}
 	return tenant
 }
 

@@ -26,5 +26,5 @@ func TestEveryFieldOfAQuotaIsStored(t *testing.T) {
 	for field, value := range reflect.ValueOf(&expected.Quota).Elem().Fields() {
 		value.SetInt(int64(1 + field.Index[0]))
 	}
-	require.Equal(t, &expected, decodeTenant(encodeTenant(&expected, nil)))
+	require.Equal(t, &expected, decodeTenant(encodeTenant(&expected, new(MessageBuffers))))
 }

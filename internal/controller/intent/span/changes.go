@@ -112,7 +112,7 @@ func (s *Set) Install(prepared *Set, changes []Change, version uint64) {
 			span.Closed[index].LeftAt = min(span.Closed[index].LeftAt, version)
 		}
 		s.recordWrite(span.NetworkID)
-		s.byNetwork[span.NetworkID] = span
+		s.byNetwork[span.NetworkID], span.captureCount = span, s.captureCount
 		if len(span.Closed) > 0 {
 			s.withClosedIntervals[span.NetworkID] = span
 		}

@@ -1,9 +1,11 @@
 package span
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
 )
@@ -16,11 +18,13 @@ type Set struct {
 	departuresByHost    map[uint64]uint64   // The highest LeftAt of each host's closed intervals.
 	// previousSpans holds the written spans as they were at the last call of TakeChanges. It is nil before the first.
 	previousSpans map[uint64]Span
+	// captureCount is the number of calls of CaptureIntervals. A Span of an earlier count is replaced instead of written.
+	captureCount uint32
 }
 
 // NewSet returns a set without intervals.
 func NewSet() Set {
-	return Set{map[uint64]*Span{}, map[uint64]*Span{}, map[uint64][]uint64{}, map[uint64]uint64{}, nil}
+	return Set{map[uint64]*Span{}, map[uint64]*Span{}, map[uint64][]uint64{}, map[uint64]uint64{}, nil, 0}
 }
 
 // Get returns the span of a network, which is valid until the next write. It is the zero value if it has no interval.
@@ -80,7 +84,14 @@ func (s *Set) ShareAll() []Span {
 
 // CaptureIntervals returns the current intervals, ordered by network, host and LeftAt. Later writes do not change them.
 func (s *Set) CaptureIntervals() (open, closed iter.Seq[Interval]) {
-	sorted := collection.SortLater(slices.Values(s.ShareAll()), func(s Span) uint64 { return s.NetworkID })
+	s.captureCount++
+	captured := slices.AppendSeq(make([]*Span, 0, len(s.byNetwork)), maps.Values(s.byNetwork)) // Reading each span would take ten times as long.
+	sortSpans := sync.OnceValue(func() []Span {
+		spans := collection.MapSlice(captured, func(s *Span) Span { return Span{NetworkID: s.NetworkID, Members: s.Members, Closed: s.Closed} })
+		slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.NetworkID, b.NetworkID) })
+		return spans
+	})
+	sorted := func(yield func(Span) bool) { slices.Values(sortSpans())(yield) }
 	iterateOpen := func(s Span) iter.Seq[Interval] {
 		return collection.MapSequence(slices.Values(s.Members), func(member Member) Interval {
 			return Interval{s.NetworkID, member.HostID, member.JoinedAt, OpenEnd}
@@ -94,8 +105,14 @@ func (s *Set) getWritableSpan(networkID uint64) *Span {
 	s.recordWrite(networkID)
 	writable := s.byNetwork[networkID]
 	if writable == nil {
-		writable = &Span{NetworkID: networkID}
+		writable = &Span{NetworkID: networkID, captureCount: s.captureCount}
 		s.byNetwork[networkID] = writable
+	} else if writable.captureCount != s.captureCount {
+		writable = &Span{NetworkID: networkID, Members: writable.Members, Closed: writable.Closed, isShared: true, captureCount: s.captureCount}
+		s.byNetwork[networkID] = writable
+		if s.withClosedIntervals[networkID] != nil {
+			s.withClosedIntervals[networkID] = writable
+		}
 	}
 	writable.cloneForWrite()
 	return writable
@@ -136,9 +153,8 @@ func (s *Set) Prune(getAppliedVersion func(hostID uint64) uint64) (networkIDs []
 		}
 		return appliedVersion >= departureVersion
 	})
-	for networkID, span := range s.withClosedIntervals {
-		s.recordWrite(networkID)
-		span.cloneForWrite()
+	for networkID := range s.withClosedIntervals {
+		span := s.getWritableSpan(networkID)
 		span.Closed = collection.ShrinkSlice(slices.DeleteFunc(span.Closed, func(interval Interval) bool {
 			appliedVersion, keepsInterval := appliedVersions[interval.HostID]
 			return !keepsInterval || appliedVersion >= interval.LeftAt

@@ -43,10 +43,11 @@ func compareMembers(a, b Member) int { return cmp.Compare(a.HostID, b.HostID) }
 
 // A Span holds the committed intervals of one network, in arrays without pointers. Only a Set modifies it.
 type Span struct {
-	NetworkID uint64
-	Members   []Member   // Ordered by host id.
-	Closed    []Interval // Ordered by host id and LeftAt.
-	isShared  bool       // A snapshot or a fork may refer to the arrays.
+	NetworkID    uint64
+	Members      []Member   // Ordered by host id.
+	Closed       []Interval // Ordered by host id and LeftAt.
+	isShared     bool       // A snapshot or a fork may refer to the arrays.
+	captureCount uint32     // That of its Set when it was created.
 }
 
 // FindMember returns nil if the host is not a member.
