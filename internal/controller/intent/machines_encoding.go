@@ -3,6 +3,7 @@ package intent
 import (
 	"fmt"
 	"net/netip"
+	"reflect"
 	"slices"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
@@ -34,6 +35,12 @@ func (m *machineState) toMessage() *machinepb.MachineState {
 		message.Installations = append(message.Installations, &machinepb.Installation{HostId: hostID, Id: recorded.ID, Version: recorded.Version})
 	}
 	return message
+}
+
+// isUnchangedIn reports whether later, which descends from m, has the same maps and equal other fields.
+func (m *machineState) isUnchangedIn(later *machineState) bool {
+	// Equal pointers and arrays take constant time.
+	return m.takeovers == later.takeovers && m.installations == later.installations && reflect.DeepEqual(m, later)
 }
 
 // newMachineState is the inverse of toMessage. message may be nil.

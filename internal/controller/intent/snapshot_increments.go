@@ -30,6 +30,7 @@ type changeTracker struct {
 	records         map[protowire.Number]*collection.ChangeLog[any] // By section.
 	networkVersions collection.ChangeLog[networkVersion]
 	departures      collection.ChangeLog[departure]
+	machines        *machineState // At the last increment.
 	// hashedVersion and capturedSections are those of the last increment. The latter holds the sections without captureChanges.
 	hashedVersion    uint64
 	capturedSections map[protowire.Number]iter.Seq[record.Message]
@@ -43,6 +44,29 @@ type sectionChanges struct{ removed, added iter.Seq[record.Message] }
 func newSectionChanges[T any, M record.Message](removed, added []T, encode func(T) M) sectionChanges {
 	convert := func(value T) record.Message { return encode(value) }
 	return sectionChanges{collection.MapSequence(slices.Values(removed), convert), collection.MapSequence(slices.Values(added), convert)}
+}
+
+// newPointerChanges is newSectionChanges for pointers to immutable values. It does not encode a value that was added and removed again.
+func newPointerChanges[T comparable, M record.Message](removed, added []T, encode func(T) M) sectionChanges {
+	getChanges := sync.OnceValue(func() sectionChanges {
+		netCounts := make(map[T]int, len(added))
+		for _, value := range added {
+			netCounts[value]++
+		}
+		removed = slices.DeleteFunc(removed, func(value T) bool {
+			netCounts[value]--
+			return netCounts[value] >= 0
+		})
+		added = slices.DeleteFunc(added, func(value T) bool {
+			netCounts[value]--
+			return netCounts[value] < 0
+		})
+		return newSectionChanges(removed, added, encode)
+	})
+	return sectionChanges{
+		func(yield func(record.Message) bool) { getChanges().removed(yield) },
+		func(yield func(record.Message) bool) { getChanges().added(yield) },
+	}
 }
 
 // newSectionAdditions is for a section whose added elements also tell what it has lost.

@@ -35,7 +35,7 @@ var snapshotSections = slices.Concat(
 			snapshotSection{phase: phaseConcurrent, captureChanges: captureKeyedResultChanges, beginLoad: reserveKeyedResults}),
 		defineHistorySection("operation_history", Level2, func(s *State) *history.History { return &s.history }),
 		defineHistorySection("value_history", Level2, func(s *State) *history.History { return &s.valueHistory }),
-		defineSection("machines", captureMachines, loadMachines, snapshotSection{}),
+		defineSection("machines", captureMachines, loadMachines, snapshotSection{captureChanges: captureMachineChanges}),
 		defineSection("version_hashes", captureVersionHashes, loadVersionHashes,
 			snapshotSection{phase: phaseConcurrent, captureChanges: captureNewVersionHashes, finishLoad: func(s *State) { s.hashChain.Trim() }}),
 		defineSection("sessions", captureSessions, loadSession,
@@ -223,6 +223,15 @@ func captureMachines(s *State) iter.Seq[*machinepb.MachineState] {
 	return encodeLater(new(s.metadata.Machines), (*machineState).toMessage)
 }
 
+// captureMachineChanges encodes nothing while the section, which has an element for each host, stays the same.
+func captureMachineChanges(s *State) sectionChanges {
+	previous, current := s.changes.machines, new(s.metadata.Machines)
+	if s.changes.machines = current; previous == nil || previous.isUnchangedIn(current) {
+		return newSectionChanges(nil, nil, (*machineState).toMessage)
+	}
+	return newSectionChanges([]*machineState{previous}, []*machineState{current}, (*machineState).toMessage)
+}
+
 func loadMachines(s *State, m *machinepb.MachineState) (err error) {
 	s.metadata.Machines, err = newMachineState(m)
 	return err
@@ -250,7 +259,7 @@ func captureSessions(s *State) iter.Seq[*storedpb.Session] { return s.sessions.C
 
 func captureSessionChanges(s *State) sectionChanges {
 	removed, added := s.sessions.TakeChanges()
-	return newSectionChanges(removed, added, (*idempotency.Session).Encode)
+	return newPointerChanges(removed, added, (*idempotency.Session).Encode)
 }
 
 func loadSession(s *State, m *storedpb.Session) error { return s.sessions.LoadSession(m) }

@@ -124,7 +124,7 @@ func (l *Log) ListAddition() [][]byte {
 		return [][]byte{shared.encoded, updates}
 	}
 	encoded := l.segment.EncodeAddition().Encoded
-	if l.endOffset >= shared.offset {
+	if l.endOffset >= shared.offset && len(encoded) >= flowtable.MinCachedSegmentSize {
 		shared.offset, shared.encoded = l.endOffset, encoded
 	}
 	return [][]byte{encoded}

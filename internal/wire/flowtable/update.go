@@ -99,9 +99,15 @@ func (e *updateEncoder) finish(digestChange Digest) Update {
 	return Update{NetworkID: e.networkID, Encoded: encoded, DigestChange: digestChange, EntryCount: e.entryCount}
 }
 
+// MinCachedSegmentSize is the size from which a segment's encoding is worth keeping. Keeping all would double the memory of segments.
+const MinCachedSegmentSize = 32 << 10
+
 // EncodeAddition returns the update that installs the segment on a switch that
-// lacks it. The result is cached.
+// lacks it. The result is cached for a large segment.
 func (s *EntrySet) EncodeAddition() Update {
+	if s.size < MinCachedSegmentSize {
+		return s.encodeEntries()
+	}
 	if cached := s.addition.Load(); cached != nil {
 		return *cached
 	}
