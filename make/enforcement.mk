@@ -1,4 +1,4 @@
-.PHONY: benchmark-enforcement benchmark-roofline benchmark-state benchmark-gateway
+.PHONY: benchmark-enforcement benchmark-roofline benchmark-state benchmark-gateway-table
 
 # ROWS selects rows of docs/performance.md by name. The default is all of them. The script lists its further variables.
 benchmark-enforcement: build
@@ -20,5 +20,5 @@ benchmark-state: build
 	go run ./benchmarks/state -scale $(or $(SCALE),1)
 
 # A gateway gets a table of ADDRESS_COUNT public IPs from three replicas.
-benchmark-gateway: build
+benchmark-gateway-table: build
 	go run ./benchmarks/gateway -addresses $(or $(ADDRESS_COUNT),1000000)
