@@ -47,14 +47,22 @@ func (r *run) saveDiskImages() {
 	}
 }
 
-// damageFile returns file after damage of the given kind. It requires len(file.Data) > 0.
-func damageFile(random *rand.Rand, kind string, file deployment.File) deployment.File {
+// getUsedSize leaves out the part of an end mark that only large records use. It would attract the damage, which is harmless there.
+func getUsedSize(filePath string, file deployment.File) int {
+	if path.Base(filePath) == "end-mark" {
+		return min(len(file.Data), 2*deployment.SectorSize)
+	}
+	return len(file.Data)
+}
+
+// damageFile returns file after damage of the given kind. A sector or a bit is among the first usedSize > 0 bytes.
+func damageFile(random *rand.Rand, kind string, file deployment.File, usedSize int) deployment.File {
 	data := slices.Clone(file.Data)
 	switch kind {
 	case damageLastSector:
 		data = data[:(len(data)-1)/deployment.SectorSize*deployment.SectorSize]
 	case damageAnySector:
-		start := random.IntN(len(data)) / deployment.SectorSize * deployment.SectorSize
+		start := random.IntN(usedSize) / deployment.SectorSize * deployment.SectorSize
 		clear(data[start:min(len(data), start+deployment.SectorSize)])
 	case damageTruncation:
 		// Sizes near either end are the likeliest to look like a valid file.
@@ -62,7 +70,7 @@ func damageFile(random *rand.Rand, kind string, file deployment.File) deployment
 		file.Size = pickItem(random, []int{distance, len(data) - 1 - distance, random.IntN(len(data))})
 		data = data[:file.Size]
 	case damageBitFlip:
-		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+		data[random.IntN(usedSize)] ^= 1 << random.IntN(8)
 	}
 	return deployment.File{Data: data, Size: file.Size}
 }
@@ -76,7 +84,7 @@ func (r *run) damageDisk(n *node, statePrefix string) (kind, target string) {
 	}
 	kind, target = drawChoice(r.random, damageKinds), pickItem(r.random, paths)
 	if r.drawChance(0.65) {
-		target = slices.MaxFunc(paths, func(a, b string) int { return len(disk[a].Data) - len(disk[b].Data) })
+		target = slices.MaxFunc(paths, func(a, b string) int { return getUsedSize(a, disk[a]) - getUsedSize(b, disk[b]) })
 	}
 	oldFile, hasOldFile := n.image[target]
 	switch {
@@ -91,7 +99,7 @@ func (r *run) damageDisk(n *node, statePrefix string) (kind, target string) {
 		kind = damageDeletion
 		delete(disk, target)
 	default:
-		damaged := damageFile(r.random, kind, disk[target])
+		damaged := damageFile(r.random, kind, disk[target], getUsedSize(target, disk[target]))
 		r.logDetail("%s had %d bytes of data and now has %d", target, len(disk[target].Data), len(damaged.Data))
 		disk[target] = damaged
 	}

@@ -189,7 +189,7 @@ func TestDamageChangesOnlyACopy(t *testing.T) {
 	for _, kind := range []string{damageLastSector, damageAnySector, damageTruncation, damageBitFlip} {
 		for _, size := range []int{1, deployment.SectorSize, deployment.SectorSize + 1, 5000} {
 			original := deployment.File{Data: slices.Repeat([]byte{0xff}, size), Size: 2 * size}
-			actual := damageFile(random, kind, original)
+			actual := damageFile(random, kind, original, len(original.Data))
 			require.NotEqual(t, original.Data, actual.Data, "%s, size=%d", kind, size)
 			require.LessOrEqual(t, len(actual.Data), actual.Size)
 			require.Equal(t, slices.Repeat([]byte{0xff}, size), original.Data)
