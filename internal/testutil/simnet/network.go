@@ -22,7 +22,9 @@ import (
 
 const (
 	// A packet takes between one and two times minDelay.
-	minDelay               = 100 * time.Microsecond
+	minDelay = 100 * time.Microsecond
+	// MeanRoundTrip is the time of two packets.
+	MeanRoundTrip          = 3 * minDelay
 	retransmissionInterval = 20 * time.Millisecond
 	meanStallInterval      = 2 * time.Second
 	firstEphemeralPort     = 32768
