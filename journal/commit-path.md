@@ -84,3 +84,39 @@ HTTP/2 and the handler (0.6 ms in a trace), the applier (0.3) and the switches (
 | `O_DIRECT` or `O_DSYNC` for the log | Medians of 239 to 301 µs, against 231 to 322 for a write and `fdatasync`. |
 | Smaller pages in the log's page cache | Zeros written 4 KiB at a time: 231 and 264 µs, against 252 and 322. |
 | A follower infers the commit | Not built. With direct writes, a follower's applier started only 115 µs after the leader's in a trace, and the leader's switches must wait anyway. |
+
+## Round trips
+
+On many machines a request took four times the roofline's commit. A batch through a follower needed these round trips, beside two syncs:
+
+| Step | Before | Now |
+| --- | --- | --- |
+| The queue's previous batch | Half a request | An eighth, with [a window](batch-window.md) |
+| The client and its replica | 1 | 1 |
+| To the leader, and the commit's announcement back | 1 | 0: the queue moves to the leader |
+| Behind two uncommitted appends | Up to half | At most 0.6 ms, until 16 are uncommitted |
+| The append | 1 | 1 |
+
+[The window's table](batch-window.md#what-each-change-gains) has each gain. A client finds the leader by a header of `/readyz`, because its URLs need not be the
+replicas' addresses. Only senders of batches move, so that the connections of occasional senders stay spread.
+
+`reference` for 15 s on a quiet VM with 32 cores and 2,000 real switches, alternating 36a31d9 and 491a0091. The latter also has the [concurrent syncs](log-end-mark.md#one-syncs-latency-for-both-files),
+and unrelated changes to the state and the packet path. Times are p50 / p99 in ms, with the steal.
+
+| | First | Second | Third |
+| --- | --- | --- | --- |
+| Before, enforced | 4.4 / 9.7 (0.5%) | 8.8 / 58 (18%) | 4.0 / 7.5 (0.1%) |
+| After | 3.5 / 6.4 (0.1%) | 3.1 / 6.1 (0.0%) | 3.3 / 6.5 (0.1%) |
+| Before, the request alone | 3.6 / 7.0 | 7.2 / 34 | 3.3 / 6.0 |
+| After | 2.7 / 4.9 | 2.4 / 4.6 | 2.6 / 5.2 |
+
+**The target of 3.2 / 5.8 is missed,** by 0.1 and 0.6 ms in the median run. From the first switch to the last still takes 0.6 / 2.3 ms.
+
+A batch also took the state's read lock eight times, and now three. A trace at 20,000 changes/s on a starved machine showed each of them waiting for the applier. That gain was not measured by itself.
+
+| Not kept, or not built | Evidence |
+| --- | --- |
+| Growing the stack of a request's goroutines in one step | CPU profiles at 300/s: about 35 µs less in the client and 40 in the replica, or 2% of a change. It depends on the compiler's frame layout. |
+| A follower infers the commit from the leader's durable index | With queues on the leader it saves no time until the version. It would save half a round trip only for switches on a follower, none on a relay, and reads would have to wait for uncommitted entries. |
+| Batches over HTTP/1.1 | A prototype gained 0.02 to 0.14 ms. A window needs a connection for each batch, without pings, and the probes that detect a stall would use another one. |
+| Parsing each transaction once instead of twice | On the leader at saturation, all JSON decoding was 7% of the CPU time and encoding 2.4%. The second pass is a fraction of that. |

@@ -74,3 +74,15 @@ The same two schedules then had no `silent_replica` move. Their slowest changes 
 No timeout of the detection itself changed.
 
 Rejected: a switch without a standby could ask for a heartbeat every 100 ms. All switches are in that state after a cold start, when a replica is slowest.
+
+At 2,000 real switches and 1,500 changes/s on a quiet VM, three runs had 14 faults each, one every 4.9 s. The slowest change after each, in ms:
+
+| Steal | Faults in order |
+| --- | --- |
+| 0.3% | 349, 330, 390, 77, 437, 451, 437, 51, 575, 486, 549, 39, 516, 570 |
+| 0.1% | 366, 337, 412, 399, 467, 419, 465, 420, 516, 19, 548, 453, 475, 16 |
+| 22% | Up to 3,189, with 210 moves after 1.3 s, and 1,132 violations of the 2 s bound. No older build ran under that steal. |
+
+**The target of 450 ms is missed in 12 of the 28 faults without steal,** although none took 1.3 s, and each of the first four of a run met it. A switch accepts one redirect a minute,
+so later faults found up to all switches on one replica: about 1,500 moved per fault instead of 667. Detection takes 250 to 290 ms, and a replica spends 135 µs on a resync.
+The rest is presumably the switches' own CPU time on the one machine.

@@ -55,3 +55,12 @@ In `BenchmarkChurn`, a table of 10,000 entries has a live heap of 1.78 MiB after
 After `rm -r` of the state directory, writes went to the unlinked file and were acknowledged as durable. Each `Save` now reads the
 link count first, and creates the directory and the file again. That is 2% of a switch's CPU time. A check once a second would be free,
 but would leave a second of false acknowledgments.
+
+## System calls per delta
+
+Storing a delta took 16 system calls on files with one version mark. A prototype removed 13, by trusting the directory's ctime and mapping the mark. That
+needs rules for a clock tick, for SIGBUS and for a replaced mark. An open descriptor of the mark would also keep its file system from being remounted read-only.
+
+Half of them go without any such rule. An open file keeps its inode, so a path check needs only the `stat` of the path. The mark is opened without `os.File`, whose
+setup for the poller took five calls. `BenchmarkSmallDelta` on tmpfs with two marks, in three alternating runs on a busy machine, took 40, 40 and 38 µs before, and 27, 29 and 25 µs after.
+The effect on a wide change was not measured.
