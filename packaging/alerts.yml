@@ -219,7 +219,7 @@ groups:
 
       - alert: FabricGatewayOverloaded
         expr: >-
-          sum by (instance) (rate(fabric_switch_dropped_packets_total{reason=~"gateway_queue|socket_queue|uplink_full"}[1m])) > 100
+          sum by (instance) (rate(fabric_switch_dropped_packets_total{reason=~"overload|gateway_queue|socket_queue|uplink_full"}[1m])) > 100
           and on (instance) fabric_switch_gateway_forwarding
         for: 1m
         labels:

@@ -144,7 +144,7 @@ func (f flood) start(ctx context.Context, e *environment, ports []floodPort) (st
 	if f.newSequence == nil {
 		var stream errgroup.Group
 		stream.Go(func() error {
-			_, err := runTCPClient(ctx, e.guests[0], e.cpus.guests[0], 3*e.duration+2*time.Second) // It outlasts measureService.
+			_, err := runTCPClient(ctx, e.guests[0], e.cpus.guests[0], 3*e.duration+2*time.Second, guestPorts[1].IP) // It outlasts measureService.
 			return err
 		})
 		return func() (int, error) { return 0, stream.Wait() }
@@ -178,13 +178,13 @@ func (f flood) printRow(ctx context.Context, v *victim, ports []floodPort, table
 
 // measureService returns the table cells from "Probes lost" to "Revocation".
 func (v *victim) measureService(ctx context.Context) (string, error) {
-	times, lostCount, err := v.measureRoundTrips(ctx)
+	times, lostCount, err := measureRoundTrips(ctx, v.guests[0], guestPorts[1].IP, 2*v.env.duration)
 	if err != nil {
 		return "", err
 	}
 	revocationTime, revocationErr := v.measureRevocation(ctx)
 	// The flood occupies the first guest's CPU.
-	throughput, tcpErr := runTCPClient(ctx, v.guests[0], v.env.cpus.controller, v.env.duration)
+	throughput, tcpErr := runTCPClient(ctx, v.guests[0], v.env.cpus.controller, v.env.duration, guestPorts[1].IP)
 	cells := fmt.Sprintf("%d\t%.1f\t%.1f\t%.2f\t%.1f", lostCount, times[len(times)*99/100], times[len(times)-1], throughput, revocationTime)
 	return cells, errors.Join(revocationErr, tcpErr)
 }

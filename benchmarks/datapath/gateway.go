@@ -20,7 +20,7 @@ const (
 	minGatewayCPUCount = 2 + 5 + generatorCount
 )
 
-var gatewayGroupNames = []string{"rate", "connections", "flood"}
+var gatewayGroupNames = []string{"rate", "streams", "neighbor", "connections", "flood"}
 
 type gatewayOptions struct {
 	programDirectory             string
@@ -37,19 +37,19 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&o.groupNames, "groups", gatewayGroupNames, "groups of rows to measure")
 	command.Flags().StringSliceVar(&o.systemNames, "systems", nil, "rows of the group rate (default: ovs, ovs-without-tunnel, 1-worker and 4-workers)")
 	command.Flags().IntVar(&o.hostCount, "hosts", 50, "number of hosts among which the group rate divides its addresses, at most 250")
-	command.Flags().DurationVar(&o.duration, "duration", time.Second, "length of one trial of the group rate")
+	command.Flags().DurationVar(&o.duration, "duration", time.Second, "length of one trial, in whole seconds for the group streams")
 	command.Flags().DurationVar(&o.connectionDuration, "connection-duration", 180*time.Second, "length of the group connections")
 	command.RunE = func(command *cobra.Command, _ []string) error { return runGatewayBenchmark(command.Context(), &o) }
 	return command
 }
 
 func runGatewayBenchmark(ctx context.Context, o *gatewayOptions) (err error) {
-	programs := []string{"ethtool", "taskset"}
+	programs := []string{"ethtool", "iperf3", "taskset"}
 	if slices.Contains(o.groupNames, "rate") {
 		programs = append(programs, "ovs-vswitchd")
 	}
 	if err := testbed.CheckRequirements(programs...); err != nil {
-		return fmt.Errorf("%w (run as root, after `apt-get install openvswitch-switch ethtool iproute2`)", err)
+		return fmt.Errorf("%w (run as root, after `apt-get install openvswitch-switch ethtool iperf3 iproute2`)", err)
 	}
 	if o.programDirectory, err = filepath.Abs(o.programDirectory); err != nil {
 		return err
@@ -60,7 +60,9 @@ func runGatewayBenchmark(ctx context.Context, o *gatewayOptions) (err error) {
 	if len(o.cpus) < minGatewayCPUCount || o.hostCount < 1 || o.hostCount > 250 {
 		return fmt.Errorf("there are %d CPUs and --hosts is %d, expected at least %d and 1 to 250", len(o.cpus), o.hostCount, minGatewayCPUCount)
 	}
-	groups := map[string]func(context.Context) error{"rate": o.measureRates, "connections": o.measureShortConnections, "flood": o.measureSYNFlood}
+	groups := map[string]func(context.Context) error{
+		"rate": o.measureRates, "streams": o.measureStreams, "neighbor": o.measureNeighbor, "connections": o.measureShortConnections, "flood": o.measureSYNFlood,
+	}
 	for _, name := range o.groupNames {
 		if groups[name] == nil {
 			return fmt.Errorf("--groups has %q, expected some of %q", name, gatewayGroupNames)

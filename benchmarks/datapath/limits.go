@@ -37,7 +37,7 @@ func (e *environment) measureLimits(ctx context.Context, f *fabricSystem, measur
 		if err := f.Enforce(ctx, update); err != nil {
 			return err
 		}
-		gigabitsPerSecond, err := runTCPClient(ctx, e.guests[0], e.cpus.guests[0], max(e.duration, limitTrialTime))
+		gigabitsPerSecond, err := runTCPClient(ctx, e.guests[0], e.cpus.guests[0], max(e.duration, limitTrialTime), guestPorts[1].IP)
 		measured[trial.getMetric()] = 100 * gigabitsPerSecond * 1e9 / float64(limits.BitsPerSecond)
 		update.Limits = new(client.PortLimits)
 		if err := errors.Join(err, f.Enforce(ctx, update)); err != nil {

@@ -107,12 +107,13 @@ func measureMedian(ctx context.Context, count int, measure measurement) (_ float
 
 // measureTCP returns the goodput of one stream in Gbit/s.
 func (e *environment) measureTCP(ctx context.Context) (float64, error) {
-	return runTCPClient(ctx, e.guests[0], e.cpus.guests[0], e.duration)
+	return runTCPClient(ctx, e.guests[0], e.cpus.guests[0], e.duration, guestPorts[1].IP)
 }
 
-func runTCPClient(ctx context.Context, guest *testbed.Namespace, cpus cpuSet, duration time.Duration) (float64, error) {
+// runTCPClient takes the server's address, and then any further arguments of iperf3.
+func runTCPClient(ctx context.Context, guest *testbed.Namespace, cpus cpuSet, duration time.Duration, arguments ...string) (float64, error) {
 	time.Sleep(idleTime) // The server reopens its listener between tests.
-	output, err := guest.Run(cpus.wrapCommand("iperf3", "--client", guestPorts[1].IP, "--json", "--time", fmt.Sprint(duration.Seconds()))...)
+	output, err := guest.Run(append(cpus.wrapCommand("iperf3", "--json", "--time", fmt.Sprint(duration.Seconds()), "--client"), arguments...)...)
 	if err != nil {
 		return 0, err
 	}

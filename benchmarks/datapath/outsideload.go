@@ -30,20 +30,21 @@ const (
 	floodedAddressCount = 5
 	floodFrameCount     = 1 << 21
 	floodRate           = 300_000
-	floodDuration       = 30 * time.Second
+	floodDuration       = 15 * time.Second
+	connectionTableSize = 1 << 20
 	// idleConnectionCount applies to each of inbound and shared NAT.
 	idleConnectionCount = 2000
 )
 
-// startGuest gives a new tenant a guest on the first host, with address as its own or as a shared one. The rules admit everything.
-func (s *gatewaySite) startGuest(ctx context.Context, fabric *testbed.Fabric, address netip.Addr, isShared bool) (*testbed.Namespace, error) {
+// startGuest gives a new tenant a guest on host, with address as its own or as a shared one. The rules admit everything.
+func (s *gatewaySite) startGuest(ctx context.Context, fabric *testbed.Fabric, host *testbed.Host, address netip.Addr, isShared bool) (*testbed.Namespace, error) {
 	tenant, target := "tenant-"+address.String(), client.PublicIPTarget{Port: "vm"}
 	if isShared {
 		target = client.PublicIPTarget{Network: "main"}
 	}
 	rule := client.Rule{Name: "all", Network: "main", Direction: client.DirectionIngress, Priority: 1, Action: client.ActionAllow, RemoteCIDR: "0.0.0.0/0"}
 	err := fabric.Enforce(ctx, newTenantOperation(tenant), client.Operation{Type: client.OperationRulePut, Tenant: tenant, Rule: &rule},
-		client.Operation{Type: client.OperationPortCreate, Tenant: tenant, Port: &client.Port{Name: "vm", Network: "main", Host: s.Hosts[0].Name}},
+		client.Operation{Type: client.OperationPortCreate, Tenant: tenant, Port: &client.Port{Name: "vm", Network: "main", Host: host.Name}},
 		client.Operation{Type: client.OperationPublicIPCreate, Tenant: tenant, PublicIP: &client.PublicIP{Name: "vm", Address: address.String()}},
 		client.Operation{Type: client.OperationPublicIPAttach, Tenant: tenant, Name: "vm", Target: &target})
 	port, portErr := fabric.Client.GetPort(ctx, tenant, "vm")
@@ -51,7 +52,7 @@ func (s *gatewaySite) startGuest(ctx context.Context, fabric *testbed.Fabric, ad
 	if err := errors.Join(err, portErr, guestErr); err != nil {
 		return nil, err
 	}
-	return guest, errors.Join(s.Hosts[0].AttachGuest(ctx, guest, port), guest.RunScript(
+	return guest, errors.Join(host.AttachGuest(ctx, guest, port), guest.RunScript(
 		"ip link set %[1]s mtu %d; ip address add %s/24 dev %[1]s; ip route add default via 10.0.0.1", testbed.GuestDevice, guestMTU, port.IP))
 }
 
@@ -104,7 +105,7 @@ func (o *gatewayOptions) measureShortConnections(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		guest, err := s.startGuest(ctx, fabric, rateFlow(0).getPublicIP(), true)
+		guest, err := s.startGuest(ctx, fabric, s.Hosts[0], rateFlow(0).getPublicIP(), true)
 		if err := errors.Join(err, s.serveTCP(s.outside.Client, func(connection net.Conn) { _, _ = io.CopyN(connection, connection, 1) })); err != nil {
 			return err
 		}
@@ -163,12 +164,7 @@ func (o *gatewayOptions) measureSYNFlood(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		frames, err := s.prepareFlood(ctx, fabric)
-		floodCtx, cancel := context.WithTimeout(ctx, floodDuration)
-		defer cancel()
-		if err := errors.Join(err, s.outside.Router.Call(func() error {
-			return sendFrames(floodCtx, s.getLoadCPUs()[4:5], s.gateway.Name, frames, floodRate)
-		})); err != nil {
+		if err := s.floodUntilTableIsFull(ctx, fabric); err != nil {
 			return err
 		}
 		counters, err := fabric.Client.GetHostCounters(ctx, s.Hosts[0].Name)
@@ -190,12 +186,36 @@ func (o *gatewayOptions) measureSYNFlood(ctx context.Context) error {
 	})
 }
 
+// floodUntilTableIsFull continues for floodDuration from then on.
+func (s *gatewaySite) floodUntilTableIsFull(ctx context.Context, fabric *testbed.Fabric) error {
+	frames, err := s.prepareFlood(ctx, fabric)
+	if err != nil {
+		return err
+	}
+	floodCtx, cancel := context.WithCancel(ctx)
+	var sender errgroup.Group
+	sender.Go(func() error {
+		return s.outside.Router.Call(func() error { return sendFrames(floodCtx, s.getLoadCPUs()[4:5], s.gateway.Name, frames, floodRate) })
+	})
+	err = testbed.Retry(ctx, func() error {
+		time.Sleep(time.Second)
+		counters, err := fabric.Client.GetHostCounters(ctx, s.Hosts[0].Name)
+		if err == nil && counters.ConnectionCount < connectionTableSize {
+			err = fmt.Errorf("the flood has created %d connection entries, expected %d", counters.ConnectionCount, connectionTableSize)
+		}
+		return err
+	})
+	time.Sleep(floodDuration)
+	cancel()
+	return errors.Join(err, sender.Wait())
+}
+
 // openVictimConnections returns the ends whose next segment passes only with a connection entry.
 func (s *gatewaySite) openVictimConnections(ctx context.Context, fabric *testbed.Fabric) (connections []net.Conn, err error) {
 	echo := func(connection net.Conn) { _, _ = io.Copy(connection, struct{ io.Reader }{connection}) }
 	serverIP := rateFlow(0).getPublicIP()
-	server, serverErr := s.startGuest(ctx, fabric, serverIP, false)
-	downloader, downloaderErr := s.startGuest(ctx, fabric, rateFlow(1).getPublicIP(), true)
+	server, serverErr := s.startGuest(ctx, fabric, s.Hosts[0], serverIP, false)
+	downloader, downloaderErr := s.startGuest(ctx, fabric, s.Hosts[0], rateFlow(1).getPublicIP(), true)
 	denyEgress := client.Rule{Name: "none", Network: "main", Direction: client.DirectionEgress, Priority: 1, Action: client.ActionDeny}
 	if err := errors.Join(serverErr, downloaderErr); err != nil {
 		return nil, err
@@ -219,7 +239,7 @@ func (s *gatewaySite) openVictimConnections(ctx context.Context, fabric *testbed
 // prepareFlood starts guests that answer each SYN, and returns the SYNs.
 func (s *gatewaySite) prepareFlood(ctx context.Context, fabric *testbed.Fabric) (frames [][]byte, err error) {
 	for index := range rateFlow(floodedAddressCount) {
-		guest, err := s.startGuest(ctx, fabric, (10 + index).getPublicIP(), false)
+		guest, err := s.startGuest(ctx, fabric, s.Hosts[0], (10 + index).getPublicIP(), false)
 		if err != nil {
 			return nil, err
 		}
@@ -233,6 +253,11 @@ func (s *gatewaySite) prepareFlood(ctx context.Context, fabric *testbed.Fabric) 
 		}
 		frames = append(frames, flow.BuildTCP(layers.TCP{SrcPort: layers.TCPPort(1024 + index&0xff), DstPort: 80, SYN: true, Window: 1000}, nil))
 	}
-	return frames, errors.Join(s.gateway.RunScript("ip link set uplink address %s", gatewayMAC),
+	return frames, s.prepareRouterForFlood()
+}
+
+// prepareRouterForFlood gives the uplink the MAC of the generated frames, and discards the answers to them.
+func (s *gatewaySite) prepareRouterForFlood() error {
+	return errors.Join(s.gateway.RunScript("ip link set uplink address %s", gatewayMAC),
 		s.outside.Router.RunScript("ip neighbor flush all; ip route add blackhole 198.19.0.0/16"))
 }

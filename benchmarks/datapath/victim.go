@@ -48,7 +48,7 @@ func startVictim(ctx context.Context, e *environment, f *fabricSystem) (_ *victi
 	var replyErr error
 	v.requests, err = newGenerator(e, v.guests, 0)
 	v.replies, replyErr = newGenerator(e, v.guests, 1)
-	return v, errors.Join(err, replyErr, v.putEchoRule(ctx), v.guests[1].Call(v.startEchoServer), e.startTCPServer(ctx, v.guests))
+	return v, errors.Join(err, replyErr, v.putEchoRule(ctx), v.guests[1].Call(func() error { return startEchoServer(e.Testbed) }), e.startTCPServer(ctx, v.guests))
 }
 
 func (v *victim) putEchoRule(ctx context.Context) error {
@@ -56,12 +56,12 @@ func (v *victim) putEchoRule(ctx context.Context) error {
 	return v.fabric.Enforce(ctx, client.Operation{Type: client.OperationRulePut, Tenant: changingTenant, Rule: &rule})
 }
 
-func (v *victim) startEchoServer() error {
+func startEchoServer(bed *testbed.Testbed) error {
 	server, err := net.ListenUDP("udp4", &net.UDPAddr{Port: echoPort})
 	if err != nil {
 		return err
 	}
-	v.env.AddCleanup(server.Close)
+	bed.AddCleanup(server.Close)
 	go func() {
 		var message [8]byte
 		for {
@@ -76,13 +76,13 @@ func (v *victim) startEchoServer() error {
 }
 
 // measureRoundTrips sends probes open loop. It returns their sorted round-trip times in ms, with +Inf for the lost ones.
-func (v *victim) measureRoundTrips(ctx context.Context) (times []float64, lostCount int, err error) {
-	connection, err := v.guests[0].Dial(ctx, "udp4", fmt.Sprintf("%s:%d", guestPorts[1].IP, echoPort))
+func measureRoundTrips(ctx context.Context, guest *testbed.Namespace, ip string, duration time.Duration) (times []float64, lostCount int, err error) {
+	connection, err := guest.Dial(ctx, "udp4", fmt.Sprintf("%s:%d", ip, echoPort))
 	if err != nil {
 		return nil, 0, err
 	}
 	defer connection.Close()
-	probeCount, start := int(2*v.env.duration/probeInterval), time.Now()
+	probeCount, start := int(duration/probeInterval), time.Now()
 	var sender errgroup.Group
 	sender.Go(func() (err error) {
 		for index := 0; index < probeCount && err == nil; index++ {

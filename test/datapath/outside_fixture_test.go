@@ -25,7 +25,11 @@ const (
 	echoPort           = 7
 )
 
-var gatewayArguments = []string{"--workers", "2", "--monitoring-address", monitoringAddress}
+var (
+	// gatewayPrefix leaves the capabilities of the package's service.
+	gatewayPrefix    = []string{"setpriv", "--bounding-set", "-all,+net_admin,+net_bind_service,+sys_nice", "--inh-caps", "-all"}
+	gatewayArguments = []string{"--workers", "2", "--monitoring-address", monitoringAddress}
+)
 
 // An outsideFixture has gateways behind a BIRD router. The server admits everything from outside, and the
 // downloader nothing. The server and the outside client echo TCP and UDP.
@@ -45,7 +49,7 @@ func startOutsideFixture(t *testing.T, gatewayCount int) *outsideFixture {
 	require.NoError(t, f.StartBIRD(filepath.Join(testutil.GetModuleRoot(t), "packaging", "bird", "bird.conf")))
 	f.startCluster()
 	for _, gateway := range f.Gateways {
-		require.NoError(t, f.AddGateway(t.Context(), gateway, nil, gatewayArguments...))
+		require.NoError(t, f.AddGateway(t.Context(), gateway, gatewayPrefix, gatewayArguments...))
 	}
 	f.createTenant("red", "10.0.0.0/24")
 	f.server, f.downloader = f.startGuest("red", "server", "10.0.0.2", 0), f.startGuest("red", "downloader", "10.0.0.3", 1)

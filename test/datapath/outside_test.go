@@ -46,7 +46,7 @@ func TestOutsideTrafficPassesThreeGatewaysWithoutAController(t *testing.T) {
 	}
 	for _, gateway := range f.Gateways {
 		require.NoError(t, gateway.Switch.Kill())
-		require.NoError(t, f.StartGateway(gateway, nil, gatewayArguments...))
+		require.NoError(t, f.StartGateway(gateway, gatewayPrefix, gatewayArguments...))
 	}
 	load.waitForAllFlows(t)
 	f.requireBothDirections()
@@ -69,6 +69,21 @@ func TestOutsideConnectionsSurviveLiveMigration(t *testing.T) {
 	f.requireBothDirections()
 }
 
+// The gateway is the target of a move, and so also carries the traffic of its own guests.
+func TestOutsideConnectionsSurviveAMoveToTheGateway(t *testing.T) {
+	f := startOutsideFixture(t, 1)
+	load := f.startLoad()
+	for _, moved := range []*guest{f.server, f.downloader} {
+		load.waitForAllFlows(t)
+		moved.detachFromHost()
+		f.movePort(moved, f.Gateways[0].Name)
+		moved.attachToHost(f.Gateways[0].Host)
+	}
+	load.waitForAllFlows(t)
+	f.requireBothDirections()
+	f.downloader.requireAllTraffic(serverIP)
+}
+
 func TestGatewayFailureResetsNoConnection(t *testing.T) {
 	f := startOutsideFixture(t, 3)
 	load, failed := f.startLoad(), f.Gateways[0]
@@ -78,7 +93,7 @@ func TestGatewayFailureResetsNoConnection(t *testing.T) {
 	sendSignal := func(signal syscall.Signal) func() error { return func() error { return failed.Switch.Signal(signal) } }
 	startSwitch := func() error {
 		testutil.WaitUntil(t, "the switch exits", func() bool { return !failed.Switch.IsRunning() })
-		return f.StartGateway(failed, nil, gatewayArguments...)
+		return f.StartGateway(failed, gatewayPrefix, gatewayArguments...)
 	}
 	runOnRouter := func(script string) func() error { return func() error { return f.Router.RunScript("%s", script) } }
 	for _, fault := range []struct {

@@ -38,6 +38,7 @@ func (d *gatewayDevice) readPackets() (hasMore bool) {
 	for deadline := w.timer.update() + maxDeviceReadTime; w.canContinue(deadline) && w.uplink.CanSend(w.timer.now); {
 		length, _ := queue.Read(buffer[virtioOffset:]) // The gateway's manager notices a deleted device.
 		if length == 0 {
+			w.gateway.inboundShedder.NoteEmptyQueue()
 			return false
 		}
 		w.counters.add(receivedPackets, 1)

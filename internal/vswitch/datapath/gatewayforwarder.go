@@ -7,6 +7,7 @@ import (
 
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/datapath/shedding"
 	"norvale.example/fabric/internal/vswitch/datapath/underlay"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -22,11 +23,13 @@ var (
 )
 
 // A gatewayForwarder is the part of a worker that forwards between the tunnel and the TUN device. It has no flow or connection
-// state, so every packet costs about the same, and none passes the scheduler. Both directions use Ethernet frames within the worker.
+// state. Both directions use Ethernet frames within the worker.
 type gatewayForwarder struct {
 	worker   *worker
 	device   gatewayDevice
 	mappings mappingCache
+	// The shedders take the place of the scheduler, which would copy packets and split the batches of the uplink.
+	inboundShedder, outboundShedder shedding.Shedder
 	// errorLimiter is nil until the first error.
 	errorLimiter        *rate.Limiter
 	current, errorFrame frame
@@ -60,6 +63,8 @@ func (g *gatewayForwarder) handleHostFrame(origin *flowcache.Origin, data []byte
 	}
 	isShared := flowtable.IsSharedID(mapping.outsideID)
 	switch {
+	case !g.outboundShedder.Admit(mapping.tenantID, len(data), w.timer.now):
+		w.counters.add(dropOverload, 1)
 	case mark.Stage == packet.StageLocated && isShared && f.header.IsFragment():
 		if w.checkUplink() {
 			g.sendToTarget(f, g.mappings.find(w.state.table, publicIP, mark.DestinationPort), packet.GatewayMark{})
@@ -110,7 +115,11 @@ func (g *gatewayForwarder) handleOutsideFrame(data []byte, segmentSize int) {
 	case w.state.outside.isInPool(f.header.SourceIP.ToAddr()):
 		w.counters.addTableDrop(flowtable.DropSpoofedSource) // Traffic between public addresses never leaves a gateway.
 	default:
-		g.forwardInbound(f)
+		if mapping, mark := g.findTarget(f); mapping == nil || g.inboundShedder.Admit(mapping.tenantID, len(data), w.timer.now) {
+			g.sendToTarget(f, mapping, mark)
+		} else {
+			w.counters.add(dropOverload, 1)
+		}
 	}
 }
 
@@ -130,14 +139,20 @@ func (g *gatewayForwarder) releaseFrame(held *inputFrame) {
 }
 
 func (g *gatewayForwarder) forwardInbound(f *frame) {
+	mapping, mark := g.findTarget(f)
+	g.sendToTarget(f, mapping, mark)
+}
+
+// findTarget returns nil if the destination of f is not allocated.
+func (g *gatewayForwarder) findTarget(f *frame) (mapping *gatewayMapping, mark packet.GatewayMark) {
 	table := g.worker.state.table
 	if !f.header.IsFragment() {
-		g.sendToTarget(f, g.mappings.find(table, f.header.DestinationIP, getPublicPort(f, packet.DestinationEnd)), packet.GatewayMark{})
-	} else if mapping := g.mappings.findForFragment(table, &f.header); mapping != nil && flowtable.IsSharedID(mapping.outsideID) {
-		g.sendToTarget(f, mapping, packet.GatewayMark{Stage: packet.StageUnlocated})
-	} else {
-		g.sendToTarget(f, mapping, packet.GatewayMark{})
+		return g.mappings.find(table, f.header.DestinationIP, getPublicPort(f, packet.DestinationEnd)), mark
 	}
+	if mapping = g.mappings.findForFragment(table, &f.header); mapping != nil && flowtable.IsSharedID(mapping.outsideID) {
+		mark.Stage = packet.StageUnlocated
+	}
+	return mapping, mark
 }
 
 // sendToTarget tunnels f to the hosts of mapping, which may be nil.

@@ -18,7 +18,7 @@ const (
 
 // A gatewayMapping is a flowtable.Mapping with one of its targets.
 type gatewayMapping struct {
-	tableRevision, outsideID uint64
+	tableRevision, outsideID, tenantID uint64
 	// portID is 0 without a target.
 	portID  uint64
 	address uint32
@@ -45,7 +45,7 @@ func (m *gatewayMapping) containsPort(port uint16) bool {
 func (m *gatewayMapping) set(view *flowtable.MappingView, portID uint64) {
 	*m = gatewayMapping{
 		outsideID: flowtable.NewOutsideID(view.AllocationID, view.IsShared()), address: uint32(packet.MapIPv4(view.Address.As4()).Low),
-		firstPort: view.FirstPort, lastPort: view.LastPort, virtualIPID: view.VirtualIPID,
+		firstPort: view.FirstPort, lastPort: view.LastPort, virtualIPID: view.VirtualIPID, tenantID: view.TenantID,
 	}
 	if !view.IsShared() {
 		m.lastPort = math.MaxUint16

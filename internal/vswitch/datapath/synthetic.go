@@ -46,7 +46,9 @@ func (s *syntheticPorts) close() { s.sender.Close() }
 
 func (s *syntheticPorts) readFrames(frames []inputFrame) (batch []inputFrame, hasMore bool) {
 	w := s.worker
-	hasMore = w.receiver.Receive(w.datapath.syntheticSockets[0])
+	if hasMore = w.receiver.Receive(w.datapath.syntheticSockets[0]); !hasMore {
+		w.gateway.inboundShedder.NoteEmptyQueue()
+	}
 	for source, datagram := range w.receiver.Datagrams() {
 		w.counters.add(receivedPackets, 1)
 		switch {

@@ -59,7 +59,9 @@ func (t *geneveTunnel) close() { t.worker.uplink.Close() }
 
 func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasMore bool) {
 	w := t.worker
-	hasMore = w.receiver.Receive(t.socket)
+	if hasMore = w.receiver.Receive(t.socket); !hasMore {
+		w.gateway.outboundShedder.NoteEmptyQueue()
+	}
 	for source, datagram := range w.receiver.Datagrams() {
 		w.counters.add(receivedPackets, 1)
 		header, payload, err := packet.ParseTunnelHeader(datagram)
