@@ -43,6 +43,7 @@ type HostFilter struct {
 	// Each of deviceSets has the indexes in coveredDevices.
 	deviceSets     []*nftables.Set
 	coveredDevices map[int]bool
+	hasIPChain     bool
 }
 
 // OpenHostFilter creates the tables, which are all called name.
@@ -67,9 +68,7 @@ func OpenHostFilter(name string) (*HostFilter, error) {
 			return nil, errors.Join(fmt.Errorf("create nftables table %q: %w", name, err), f.Close())
 		}
 	}
-	err = errors.Join(f.addDropChain(f.ipTable, nftables.ChainHookPrerouting), f.addDropChain(arpTable, nftables.ChainHookRef(arpInputHook)),
-		f.addBridgeChain(bridgeTable))
-	if err != nil {
+	if err := errors.Join(f.addDropChain(arpTable, nftables.ChainHookRef(arpInputHook)), f.addBridgeChain(bridgeTable)); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
@@ -80,6 +79,9 @@ func (f *HostFilter) Close() error { return f.connection.CloseLasting() }
 
 // AddDevices covers the named TAP devices and every device on top of them.
 func (f *HostFilter) AddDevices(names ...string) error {
+	if err := f.prepareIPChain(len(names)); err != nil {
+		return err
+	}
 	for batch := range slices.Chunk(names, maxBatchSize) {
 		for _, name := range batch {
 			queueChain(f.connection, nftables.Chain{
@@ -91,6 +93,18 @@ func (f *HostFilter) AddDevices(names ...string) error {
 		}
 	}
 	return nil
+}
+
+// prepareIPChain adds the chain for IP packets before the first device, so that a gateway's packets do not pay for it.
+func (f *HostFilter) prepareIPChain(deviceCount int) (err error) {
+	if deviceCount > 0 && !f.hasIPChain {
+		setCount := len(f.deviceSets)
+		if err = f.addDropChain(f.ipTable, nftables.ChainHookPrerouting); err != nil {
+			f.deviceSets = f.deviceSets[:setCount] // The set was part of the failed transaction.
+		}
+		f.hasIPChain = err == nil
+	}
+	return err
 }
 
 func markGuestFrame() []expr.Any {
@@ -114,7 +128,7 @@ func (f *HostFilter) RemoveDevice(name string) error {
 // On recent kernels the chain of AddDevices follows the name, so it does not mark the frames of a renamed device.
 func (f *HostFilter) CoverDevices(aliasPrefix string) error {
 	current, err := listGuestDevices(aliasPrefix)
-	if err != nil {
+	if err := errors.Join(err, f.prepareIPChain(len(current))); err != nil {
 		return err
 	}
 	for _, isCovered := range []bool{true, false} {

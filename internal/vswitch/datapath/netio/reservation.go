@@ -63,11 +63,14 @@ func buildAcceptRule(userID uint32) []expr.Any {
 
 func (r PortReservation) buildDropRule(firstPort, lastPort uint16) []expr.Any {
 	return slices.Concat(
-		matchMetadata(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4),
-		matchMetadata(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP),
+		// The address comes first, because the kernel tests it inline, and it ends the rule for each packet that a gateway forwards.
 		[]expr.Any{
 			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: ipSourceOffset, Len: 4},
 			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: r.Address.AsSlice()},
+		},
+		matchMetadata(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4),
+		matchMetadata(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP),
+		[]expr.Any{
 			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Len: 2},
 			&expr.Cmp{Register: 1, Op: expr.CmpOpGte, Data: binary.BigEndian.AppendUint16(nil, firstPort)},
 			&expr.Cmp{Register: 1, Op: expr.CmpOpLte, Data: binary.BigEndian.AppendUint16(nil, lastPort)},
