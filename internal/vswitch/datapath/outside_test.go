@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
@@ -337,4 +338,38 @@ func TestGatewayRestoresItsDeviceAndRoutes(t *testing.T) {
 			return !bytes.Contains([]byte(datapathtest.RunScript(t, "ip link show")), []byte("fabric-gateway"))
 		})
 	})
+}
+
+func TestOverloadedGatewayDropsOnlyTheHeavyTenant(t *testing.T) {
+	const roundCount, heavyCount = 10, 60
+	f := &outsideFixture{fixture: newFixture(t, 1), t: t}
+	f.gateway, f.server.Outside.OneToOne, f.client.Outside.OneToOne = f.hosts[2], ownAddress, sharedAddress
+	f.putGateway(f.gateway.binding)
+	f.putPorts(f.server, f.client)
+	light := newMapping(f.client)
+	light.TenantID++
+	f.putMappings(light.Encode())
+	f.allowOutside(packet.ProtocolUDP, allowedPort)
+	w, outside := f.gateway.workers[0], flowtable.Port{ID: syntheticOutsideID}
+	var now time.Duration
+	w.timer.readClock = func() time.Duration { return now }
+	for _, isQueueStanding := range []bool{false, true} {
+		for range roundCount {
+			now += 5 * time.Millisecond
+			w.state = w.datapath.publisher.acquire()
+			w.timer.update()
+			for _, address := range append(slices.Repeat([]netip.Addr{ownAddress.Address}, heavyCount), sharedAddress.Address) {
+				w.gateway.handleOutsideFrame(newOutsideFlow(remoteIP, address).BuildUDP(7, allowedPort, nil), 0)
+			}
+			w.flushOutput()
+			w.state.release()
+			if !isQueueStanding {
+				f.gateway.injectFrame(outside, nil)
+				f.gateway.processNext(syntheticToken)
+			}
+			f.hosts[0].processNext(tunnelToken)
+			f.hosts[0].receiveDatagram()
+		}
+		require.Equal(t, isQueueStanding, w.counters.current[dropOverload] > 0)
+	}
 }
