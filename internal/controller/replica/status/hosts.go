@@ -34,16 +34,29 @@ func (r *Reader) ListHosts(ctx context.Context, actor intent.Actor, page intent.
 	if err != nil {
 		return result, err
 	}
+	// Both parts wait for the applier several times.
+	portCounts := make(chan []int, 1)
+	go func() { portCounts <- r.countHostPorts(hosts) }()
+	result.Next, result.Version = next, hostSet.Version
+	if result.Items, err = r.GetHostStatuses(ctx, hosts); err != nil {
+		return result, err
+	}
+	for index, count := range <-portCounts {
+		result.Items[index].PortCount = count
+	}
+	return result, nil
+}
+
+func (r *Reader) countHostPorts(hosts []client.Host) []int {
+	counts := make([]int, 0, len(hosts))
 	for chunk := range slices.Chunk(hosts, maxPortCountsPerLock) {
 		r.replica.ReadLocal(func(state *intent.State) {
 			for index := range chunk {
-				chunk[index].PortCount = state.CountHostPorts(chunk[index].ID)
+				counts = append(counts, state.CountHostPorts(chunk[index].ID))
 			}
 		})
 	}
-	result.Next, result.Version = next, hostSet.Version
-	result.Items, err = r.GetHostStatuses(ctx, hosts)
-	return result, err
+	return counts
 }
 
 // GetHostStatuses adds the state of its switch to each host. It fails only if ctx ends.
