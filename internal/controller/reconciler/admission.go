@@ -107,7 +107,7 @@ func (s *session) reportOutdatedTable(acknowledgedVersion uint64) (isReported bo
 
 // buildOutdatedMessage returns nil unless the table in the Hello is known to be outdated.
 func (s *session) buildOutdatedMessage(acknowledgedVersion uint64) *protocol.Outdated {
-	err := s.reconciler.config.Source.ReadTarget(s.host.ID, func(target Target) error {
+	err := s.reconciler.config.Source.ReadHost(s.host.ID, func(target Target) error {
 		if target.Installation.ID != s.installationID {
 			acknowledgedVersion = max(acknowledgedVersion, target.Installation.Version)
 		}

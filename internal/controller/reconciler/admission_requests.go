@@ -31,7 +31,7 @@ func (j admissionJudge) HasAnswerWithoutQuorum(request *protocol.AdmissionReques
 		return request.DigestLow != 0 // It has segments.
 	}
 	var isOutdated bool
-	_ = source.ReadTarget(request.HostId, func(target Target) error { // A superseded replica has no answer.
+	_ = source.ReadHost(request.HostId, func(target Target) error { // A superseded replica has no answer.
 		isOutdated = target.TunnelAddress == machine.TunnelAddress &&
 			request.Version < max(target.Installation.Version, j.config.Tracker.GetAppliedVersion(request.HostId))
 		return nil

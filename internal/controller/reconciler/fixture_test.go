@@ -97,6 +97,13 @@ func (f *fixture) ReadTarget(hostID uint64, read func(Target) error) error {
 	return read(target)
 }
 
+func (f *fixture) ReadHost(hostID uint64, read func(Target) error) error {
+	return f.ReadTarget(hostID, func(target Target) error {
+		target.Segments = nil
+		return read(target)
+	})
+}
+
 func (f *fixture) CheckSupersession() error {
 	if f.isSuperseded.Load() {
 		return errors.New("superseded")

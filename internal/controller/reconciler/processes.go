@@ -105,7 +105,7 @@ func (s *session) reportCopy() error {
 		return nil
 	}
 	var enrolledVersion uint64
-	if err := config.Source.ReadTarget(s.host.ID, func(target Target) error {
+	if err := config.Source.ReadHost(s.host.ID, func(target Target) error {
 		fault.Version, enrolledVersion = target.Version, target.EnrolledVersion
 		return nil
 	}); err != nil {

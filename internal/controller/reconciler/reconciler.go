@@ -61,6 +61,8 @@ type Target struct {
 type Source interface {
 	// ReadTarget calls read while no call to Publish can run.
 	ReadTarget(hostID uint64, read func(Target) error) error
+	// ReadHost is ReadTarget without Target.Segments, which a restarted replica may have yet to compile. Publish can run meanwhile.
+	ReadHost(hostID uint64, read func(Target) error) error
 	// CheckSupersession returns an error once a restore has discarded this replica's history. ReadTarget then fails too.
 	CheckSupersession() error
 	// WaitCurrent returns nil once ReadTarget includes everything committed before the call.

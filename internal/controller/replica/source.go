@@ -19,13 +19,20 @@ type targetSource struct{ *Replica }
 func (s targetSource) CheckSupersession() error { return s.node.CheckSupersession() }
 
 func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) error) error {
-	if err := s.CheckSupersession(); err != nil {
-		return err
-	}
 	s.mutex.RLock()
 	compileSegments := s.compiler.PlanCompilation(hostID)
 	s.mutex.RUnlock()
 	compileSegments()
+	return s.ReadHost(hostID, func(target reconciler.Target) error {
+		target.Segments = s.compiler.ListSegments(hostID)
+		return read(target)
+	})
+}
+
+func (s targetSource) ReadHost(hostID uint64, read func(reconciler.Target) error) error {
+	if err := s.CheckSupersession(); err != nil {
+		return err
+	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.state.IsReplayOnly() {
@@ -41,7 +48,6 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 	return read(reconciler.Target{
 		Version:          s.state.Version(),
 		CommitProof:      s.commitProof,
-		Segments:         s.compiler.ListSegments(hostID),
 		TunnelAddress:    getTunnelAddress(s.state, hostID),
 		EnrolledVersion:  enrolledVersion,
 		Installation:     installation,
