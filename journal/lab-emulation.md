@@ -22,6 +22,9 @@ updates and compares its own table's digest. Two hosts that built equal segments
 
 The cache drops results by count, in two generations, because `flowtable` reads no clock.
 
+In a scale-out, a delta holds hundreds of changes, and each was a block that every host decoded, hashed and looked up. A block now points to the one that last
+followed it, and a host compares its bytes with those. It thereby verifies the same bytes, and still compares its table's digest. This is no gain of the product.
+
 ## Faults
 
 | Fault | Options |
