@@ -19,16 +19,16 @@ import (
 	"norvale.example/fabric/internal/lab/workload"
 )
 
-func (b *benchmark) commitInChunks(ctx context.Context, operations []client.Operation) error {
+func commitInChunks(ctx context.Context, sender *client.Client, operations []client.Operation) error {
 	for chunk := range slices.Chunk(operations, changes.OperationsPerLoadTransaction) {
-		if _, err := b.fabric.Client.Commit(ctx, chunk...); err != nil {
+		if _, err := sender.Commit(ctx, chunk...); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// loadTopology commits the hosts, tenants and peerings in the transactions that the lab uses.
+// loadTopology commits the hosts, tenants and peerings as the lab does, through all replicas.
 func (b *benchmark) loadTopology(ctx context.Context, topology *workload.Topology) (string, error) {
 	startTime, address := time.Now(), netip.MustParseAddr("127.1.0.0")
 	var hosts []client.Operation
@@ -36,20 +36,29 @@ func (b *benchmark) loadTopology(ctx context.Context, topology *workload.Topolog
 		address = address.Next()
 		hosts = append(hosts, client.Operation{Type: client.OperationHostCreate, Name: host.Name, TunnelAddress: address.String()})
 	}
-	if err := b.commitInChunks(ctx, hosts); err != nil {
+	if err := commitInChunks(ctx, b.fabric.Client, hosts); err != nil {
 		return "", err
+	}
+	var senders []*client.Client // A replica decodes one large body at a time.
+	for _, replica := range b.fabric.Replicas {
+		sender, err := b.fabric.NewClient(b.fabric.Token, replica)
+		if err != nil {
+			return "", err
+		}
+		defer sender.Close()
+		senders = append(senders, sender)
 	}
 	loads, loadContext := errgroup.WithContext(ctx)
 	loads.SetLimit(changes.MaxConcurrentLoads)
-	for _, tenants := range changes.GroupTenants(topology.Tenants) {
+	for index, tenants := range changes.GroupTenants(topology.Tenants) {
 		loads.Go(func() error {
-			return b.commitInChunks(loadContext, (&workload.Topology{Tenants: tenants}).ListOperations())
+			return commitInChunks(loadContext, senders[index%len(senders)], (&workload.Topology{Tenants: tenants}).ListOperations())
 		})
 	}
 	if err := loads.Wait(); err != nil {
 		return "", err
 	}
-	err := b.commitInChunks(ctx, (&workload.Topology{Peerings: topology.Peerings}).ListOperations())
+	err := commitInChunks(ctx, b.fabric.Client, (&workload.Topology{Peerings: topology.Peerings}).ListOperations())
 	*topology = workload.Topology{} // It would slow the collections of this process.
 	return fmt.Sprintf("%.1f s", time.Since(startTime).Seconds()), err
 }
@@ -124,7 +133,7 @@ func (b *benchmark) restartReplicas(ctx context.Context) (string, error) {
 		err = errors.Join(err, replica.Start())
 	}
 	if err == nil {
-		err = b.commitInChunks(ctx, []client.Operation{{Type: client.OperationTenantCreate, Tenant: "after-restart"}})
+		err = commitInChunks(ctx, b.fabric.Client, []client.Operation{{Type: client.OperationTenantCreate, Tenant: "after-restart"}})
 	}
 	return fmt.Sprintf("%.2f s until the first write", time.Since(startTime).Seconds()), err
 }

@@ -32,7 +32,7 @@ func (b *benchmark) createTenantTokens(ctx context.Context) ([]client.Tenant, er
 		operations = append(operations, client.Operation{Type: client.OperationTokenCreate, Token: token})
 	}
 	b.hasTenantTokens = true
-	return tenants, b.commitInChunks(ctx, operations)
+	return tenants, commitInChunks(ctx, b.fabric.Client, operations)
 }
 
 func (b *benchmark) getTokenSecret(tenant string) string { return b.fabric.Token + "-" + tenant }
