@@ -222,6 +222,7 @@ var (
 		regexp.MustCompile(`(id(?:":| is | )|remote_network(?:":| ))(\d+)`),
 		regexp.MustCompile(`(")(\d+-[A-Z2-7]{26})`), // A session.
 		regexp.MustCompile(`("mac":"06:)([\da-f:]+)`),
+		regexp.MustCompile(`("cluster_id":")([\da-f]+)`),
 	}
 )
 

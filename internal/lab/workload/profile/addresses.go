@@ -141,7 +141,7 @@ func (g *generator) addOutsideFlow(label, source string, destinationIP netip.Add
 }
 
 // addGatewayFaults cuts off most of hosts again and again. They take with them, in turn, a gateway, a gateway that loses its role
-// meanwhile, no gateway, and a gateway with a random fault.
+// meanwhile, no gateway, and a gateway with a random fault. Sometimes the leader is killed too.
 func (g *generator) addGatewayFaults(gateways, hosts []string) {
 	cutOff := buildHostPartition(workload.ScopeController, "")
 	for index, start := 0, g.drawTime(200, 500); start+500 < g.getTime(0.85); index++ {
@@ -150,6 +150,9 @@ func (g *generator) addGatewayFaults(gateways, hosts []string) {
 			if g.drawBool(0.75) {
 				g.addHostOutage(host, start, end+g.drawTime(0, 300), cutOff)
 			}
+		}
+		if index > 1 && g.drawBool(0.3) { // The next leader has none of the gateway's acknowledgments.
+			g.addFault((start+end)/2, workload.EventLeaderKill, workload.Event{Downtime: end - start})
 		}
 		switch index % 4 {
 		case 0:
