@@ -42,6 +42,8 @@ A digest is a sum of 128-bit XXH3 hashes, so a change updates it in constant tim
 bytes of hash and the key for every entry of a segment that differs. For a 10,000-port network that is over 100 kB per
 reconnecting switch; hashing ranges of keys first would reduce it and was not built.
 
+The entries have since moved into [packed pages](record-storage.md), and the indexes hold their own copies.
+
 ## A tree with one allocation per node
 
 A switch applies a delta with cold caches, so its cost is the number of allocations and pointers. `tidwall/btree` takes four

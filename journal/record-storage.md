@@ -2,55 +2,65 @@
 
 ## Problem
 
-With the region's state a replica has 1,893 MiB live in 20.1 million objects before any switch connects, and 5 GiB of RSS. One collection takes 2.5 s
-of CPU time. The targets are 3 GiB of RSS, and a p99 during a collection within 1.5 times the usual. **Neither is met.**
+With the region's state a replica had 1,893 MiB live in 20.1 million objects before any switch connected, and 5 GiB of RSS. One collection took 2.5 s
+of CPU time. The targets are 3 GiB of RSS, and a p99 during a collection within 1.5 times the usual.
 
 | Part | MiB |
 | --- | --- |
 | Rules, of 160 bytes; ports, of 176; their names, groups and addresses | 305; 226; 140 |
 | B-trees of records and addresses | 320 |
-| Segments: entries; tree nodes, of which every network has three of 256 bytes | 134; 210 |
+| Segments: entries; tree nodes, of which every network had three of 256 bytes | 134; 210 |
 | Networks and tenants with their index structs | 200 |
 | History | 105 |
 
-## Done
+## Options
 
-One run each, `GOMAXPROCS=8`, on 16 CPUs of a busy machine.
+| Option | Result |
+| --- | --- |
+| Equal group names share their memory | 3.2 million objects fewer. Packing replaced it. |
+| Huge pages for 8 GiB of the heap, instead of 768 MiB (kept) | A change takes 33 µs instead of 39, and a collection 1.9 s instead of 2.2. |
+| Immutable pages with an overlay of decoded records | Not built. Every read would search twice, and the applier would need a step that empties overlays. |
+| A tenant stays one encoded blob until it is used | Not built. Changes are spread over all tenants, so most would decode a whole tenant. |
+| Each record in both its tenant's and its network's table | Not built. It saves one lookup, and adds about 220 MiB. |
+| **Every write goes straight into copy-on-write pages** | Below |
+
+`packed.Map` is a B+ tree whose leaves are byte slices of at most 24 items or 1.5 kB, searched linearly by the first 8 bytes of each key. A map of one page is
+one object. A page that no copy shares is modified in place. A copy sets one flag, which a write passes down to the children, so there are no owner ids.
+A record is stored in its snapshot encoding, so every kind packs with the codec that it already has, and no stored format changed.
+
+The overlay was meant to avoid three problems. Each had a smaller solution:
+
+- **A prepared record holds `pendingVersion`.** The pages that the fork has written are exactly its unshared ones. The applier shortens that varint in them, in place.
+- **Records were compared by pointer.** The conflict check finds replaced rules in the undo log. Tokens are compared by their bytes.
+- **Level 1 stores which port bound a rule stated,** and the codec does not. Each value has one byte of flags. Without it, only the trace of level 1 failed.
+
+A check of conflicts decodes up to 33 rules of a bucket, so it keeps them for its transaction.
+
+## Gain of each step
+
+One process with `GOMAXPROCS=8` loads a snapshot of the region, and applies 300,000 of its changes in batches of 20. Every step gave the same version hash.
+Other work overloaded the machine, so CPU times vary by a factor of 1.5 between runs. Bytes and objects are exact.
+
+| Step, cumulatively | Live MiB after the load | Objects, millions | CPU time of a collection, s | Allocated per change, kB |
+| --- | --- | --- | --- | --- |
+| Before | 1,723 | 16.2 | 2.0 | 12.6 |
+| Records and the indexes of networks in pages; no index of groups | 1,196 | 7.3 | 0.8 | 13.2 |
+| Entries of segments in pages | 986 | 3.5 | 0.6 to 0.7 | 13.8 |
+| Increments reuse their buffers; three more kinds have a table in each network | 1,063 | 3.7 | 0.9 | 9.1 |
 
 | Change | Gain by itself |
 | --- | --- |
-| Equal group names and lists share their memory, through a direct-mapped cache | 3.2 million objects and 72 MiB fewer. A collection takes 2.1 to 2.4 s instead of 2.5. |
-| Huge pages for 8 GiB of the heap, instead of 768 MiB | A change takes 33 µs instead of 39, and a collection 1.9 s instead of 2.2. Asking takes 20 ms. |
-| [Increments](snapshot-increments.md) | A snapshot allocates 300 to 400 MiB, and makes each written B-tree node be copied. That now happens every 90 to 120 s instead of every 6 s. |
+| A snapshot copies the records' bytes | Encoding takes 0.7 s of CPU time instead of 1.4. |
+| Capturing runs in parallel, and takes the pointers of spans without reading them | The applier waits 11 ms instead of 101. |
+| Each host caches a bound on its table | That check takes 6% of the applier's time instead of 15 to 18%. A large transaction with bindings can be prepared in a region, where it never could. |
+| Segments under 32 kB do not cache their encoding | The caches held 144 MiB with 30,000 switches. |
 
-`unique.Make` was rejected for the groups: it drops a string as soon as no `Handle` refers to it, and each entry is a weak pointer for the collector.
+**The switch pays for sharing the type.** A cold delta in a network of 10,000 ports takes 12 µs instead of 7, because it copies a page and three branches.
+Installing a large table takes 1.2 to 1.5 times as long, and an index holds its own copy of an entry. Two representations would have doubled the code of
+resyncs, audits and traces. With a separate lookup before each write, installing took up to twice as long.
 
-The applier's profile is flat, and mostly cache misses: 31% operations, 21% history, 17% the bound on a host's table. A change allocates 5.4 kB in
-30 objects, without its decoding. The applier alone manages 25,000 to 30,000 changes/s in batches of 20, so the target of
-30,000 commits/s, which also need the log and the API, is not met.
+## When to collect
 
-## Design of the rest
-
-A throwaway prototype replaced parts of a loaded state with immutable strings of about 1 kB, and measured two collections after each step. It had no
-lookups or writes, so it bounds the gain.
-
-| Packed, cumulatively | Live MiB | Objects | CPU time of a collection |
-| --- | --- | --- | --- |
-| Nothing | 1,715 | 16.4 million | 1.7 to 1.8 s |
-| Ports and rules: encoded by name in the tenant, and as id and name in the network | 1,156 | 8.4 million | 0.9 s |
-| The entries of each segment | 922 | 4.6 million | 0.8 s |
-| Address ranges, MACs and groups | 876 | 3.5 million | 0.6 s |
-
-So records give most of the gain, and 3 GiB needs the first two steps. The rest is the 169,000 networks and 100,000 tenants themselves. A smaller heap also
-collects more often: only a mark of under 1% of the time takes collections out of the p99, which needs the heap goal to stay at about today's size.
-
-A table should be a B-tree of pages by first key, or a single page while it is small, with an overlay of decoded records. Replacing the pointers outright
-fails in three places:
-
-- A prepared transaction's records hold `pendingVersion`, which the applier overwrites in place. Encoding 100,000 records again would hold it for about 150 ms.
-- `checkRuleConflicts` and the undo log compare records by pointer.
-- The codec of level 2 does not keep which port bound a rule of level 1 stated.
-
-With an overlay, a transaction writes as it does today, and level 1 never packs. After a small commit the applier moves its records into their pages, one page
-copy each. Those of a large one move a page at a time, between entries. Loading builds pages directly, and a snapshot copies their bytes. The tables are reached through
-`kinds_storage.go`, `resource_views.go` and about 20 direct lookups. Segments need a packed leaf in `flowtable.tree`, which the switch shares.
+With 30,000 switches a replica still has 8 million objects, over half of them in connections, update logs and the pending index. Assists were 4 of the
+14 s that its collections took in 40 s. The runtime starts a collection just in time for its goal, and on a busy machine its workers lag. So a large heap now has a
+distant goal, and starts each collection itself after 768 MiB or 40% of growth. That also sets the RSS. The price is about 1.5 times as many collections.

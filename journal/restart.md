@@ -88,15 +88,28 @@ One run each, `GOMAXPROCS=8`, on 16 CPUs of a busy machine without steal. The la
 | At a load average of 40 to 70 | | 3.3 to 5.7 |
 | Pinned to 8 CPUs, at different times, without steal | 6.2 to 8.5 | 3.2 to 4.5 |
 
-In the last run, a load took 2.5 s without increments, 3.0 with 24, and 4.2 with 96. **The target of 3 s is missed.**
+In the last run, a load took 2.5 s without increments, 3.0 with 24, and 4.2 with 96.
 
-
-- **Segments are not compiled on first use.** Compiling is a fifth of the CPU time, about 0.4 s. After a restart of all replicas every switch asks for its digests at once, so
-  that work would only move under the state's read lock, where it delays the applier. A change would also need the segment as it was before. This was not built.
 - Resuming collections at the usual percentage would leave the heap far above its goal, so that every allocation assists. The first goal is 1.25 times the heap.
 - A ballast was rejected as a way to defer collections: a large allocation that overlaps freed pages is zeroed, and so becomes resident.
 
-**What stands in the way** is the number of objects: 36 million allocations, and a B-tree insertion for each index of each record. No function has over 7% of the profile.
-[Packed records](record-storage.md) would load as bytes. At 13 to 17 s of CPU time, 8 processors need about 2 s. Two serial steps add the rest. In a load of 4.8 s on a
-busy machine, the file was read after 0.2 s, the networks were loaded after 1.4, the ports after 2.3, the rules after 3.2, the spans after 3.7, and the segments after 4.7.
-Compiling while the spans are counted would save about a tenth.
+## With packed records
+
+[Packing](record-storage.md) alone did not make a load a copy. Each record is still decoded once for its indexes and once for its entry, and those
+objects are now garbage. With collections suspended, a restart reached 7 GiB of RSS. A load now collects after each GiB.
+
+| Step, cumulatively | Allocated until the state is installed, MiB |
+| --- | --- |
+| Before packing | 2,980 |
+| Packed | 4,590 |
+| Segments are compiled on first use | 3,560 |
+| One pass over ports and rules, with a reused record | 2,580 |
+
+Compiling was 5 of 13 s of CPU time. The two objections to compiling on first use had these answers:
+
+- **A change needs the segment as it was before.** Compiling reads a frozen copy of the state, which shares all pages and allocates 130 MiB.
+- **30,000 switches ask at once, under the read lock.** A session lists its uncompiled segments under that lock, and compiles them outside it.
+  Half of the processors compile the rest in the background, the largest first.
+
+Storing the indexes' pages in the snapshot would make the load a real copy. It needs a new format, a validation of every page, and increments that are
+applied as writes. It was not built.

@@ -47,7 +47,7 @@ Only the chosen one was built. The other figures are arithmetic.
   that needs an empty segment.
 
 For each increment of 5,000 changes, on a loaded machine: 4 ms under the state lock, 36 ms to encode and 14 ms to compress. That is 11 µs per change.
-Capturing a snapshot holds the lock for 60 to 70 ms, now every 90 to 120 s instead of every 6 s.
+Capturing a snapshot held the lock for 60 to 70 ms ([since shortened](record-storage.md)), now every 90 to 120 s instead of every 6 s.
 
 ## Results
 
