@@ -61,6 +61,6 @@ resyncs, audits and traces. With a separate lookup before each write, installing
 
 ## When to collect
 
-With 30,000 switches a replica still has 8 million objects, over half of them in connections, update logs and the pending index. Assists were 4 of the
+With 30,000 switches a replica still has 8 million objects, about half of them in connections, update logs and the pending index. Assists were 4 of the
 14 s that its collections took in 40 s. The runtime starts a collection just in time for its goal, and on a busy machine its workers lag. So a large heap now has a
 distant goal, and starts each collection itself after 768 MiB or 40% of growth. That also sets the RSS. The price is about 1.5 times as many collections.
