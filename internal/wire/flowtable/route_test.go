@@ -26,6 +26,17 @@ func getRoutedPortIP(portID uint64) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, 0, 0, byte(10 + portID)})
 }
 
+// searchRoutes returns the longest route for address, and whether portID is a next hop of that route and of any route for address.
+func searchRoutes(routes map[netip.Prefix]Route, address netip.Addr, portID uint64) (longest Route, isLongestOwn, canSend bool) {
+	for bits := 0; bits <= 32 && !netip.MustParsePrefix("10.0.0.0/24").Contains(address); bits++ {
+		if route, exists := routes[netip.PrefixFrom(address, bits).Masked()]; exists {
+			longest, isLongestOwn = route, route.PortID == portID || route.PortID == 0 && slices.Contains(routedVirtualIP.PortIDs, portID)
+			canSend = canSend || isLongestOwn
+		}
+	}
+	return longest, isLongestOwn, canSend
+}
+
 func TestRoutesEqualLinearSearch(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	drawAddress := func() netip.Addr {
@@ -48,14 +59,7 @@ func TestRoutesEqualLinearSearch(t *testing.T) {
 		require.NoError(t, table.Audit())
 		for range 30 {
 			address, portID := drawAddress(), 1+random.Uint64N(4)
-			var longest Route
-			var isLongestOwn, canSend bool
-			for bits := 0; bits <= 32 && !netip.MustParsePrefix("10.0.0.0/24").Contains(address); bits++ {
-				if route, exists := routes[netip.PrefixFrom(address, bits).Masked()]; exists {
-					longest, isLongestOwn = route, route.PortID == portID || route.PortID == 0 && slices.Contains(routedVirtualIP.PortIDs, portID)
-					canSend = canSend || isLongestOwn
-				}
-			}
+			longest, isLongestOwn, canSend := searchRoutes(routes, address, portID)
 			expectedDrop, expectedPortID := DropIngressDenied, longest.PortID
 			switch {
 			case longest.ID == 0 || longest.PortID == 5:
