@@ -96,30 +96,39 @@ func (w *watch) readLines() (lines []byte, err error) {
 
 // readAdmittedEntries begins the work of a step and returns its entries. If the fair queue refuses a step of an open
 // watch, it only checks the token.
-func (w *watch) readAdmittedEntries() (_ []client.HistoryEntry, err error) {
+func (w *watch) readAdmittedEntries() ([]client.HistoryEntry, error) {
 	cost := costPerHistoryStep
 	if w.atEnd {
 		cost = costPerRequest
 	}
 	w.isThrottled = false
+	isIdle, err := w.skipIdleVersions()
 	switch {
-	case w.isIdle():
+	case err != nil || isIdle && w.isOpen && w.request.isFromTenant():
+		return nil, err
+	case isIdle:
 	case !w.isOpen:
 		if err := w.server.beginWork(w.request, cost); err != nil {
 			return nil, err
 		}
 	case !w.server.tryBeginWatchStep(w.request, cost):
 		w.isThrottled = true
-		w.server.Replica.ReadLocal(func(state *intent.State) { err = state.CheckToken(w.actor, wallclock.Now()) })
-		return nil, err
+		return nil, w.server.checkToken(w.request)
 	}
 	return w.readEntries(watchStepSize)
 }
 
-// isIdle reports whether the next step has no entry to read.
-func (w *watch) isIdle() (isIdle bool) {
-	w.server.Replica.ReadLocal(func(state *intent.State) { isIdle = state.GetVisibleVersion(w.request.actor) <= w.query.After })
-	return isIdle
+// skipIdleVersions checks the token, and reports whether the next step has no entry to read. An open watch of a tenant then passes the
+// versions of the others without a scan, because each of 100,000 tenants may have one.
+func (w *watch) skipIdleVersions() (isIdle bool, err error) {
+	w.server.Replica.ReadLocal(func(state *intent.State) {
+		visibleVersion := state.GetVisibleVersion(w.actor)
+		isIdle, err = visibleVersion <= w.query.After, state.CheckToken(w.actor, wallclock.Now())
+		if isIdle && w.isOpen && w.request.isFromTenant() {
+			w.query.After, w.version, w.atEnd = max(w.query.After, state.Version()), visibleVersion, true
+		}
+	})
+	return isIdle, err
 }
 
 func (w *watch) writeLines(lines []byte) error {
