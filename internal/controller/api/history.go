@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -136,11 +137,14 @@ func (s *server) getVersion(r *request) (result client.Version, err error) {
 		read, err = state.NewVersionRead(r.actor, version, r.getString(tenantParameter))
 		return read.Load, err
 	})
+	if read != nil {
+		r.workCost += time.Duration(read.StoredSize) * costPerResponseByte
+	}
 	if err != nil {
 		return result, err
 	}
 	if size := int64(read.StoredSize) * memoryPerValueByte; size > smallBodySize {
-		s.finishWork(r, read.StoredSize)
+		s.finishWork(r, 0)
 		if err := r.reserveMemory(size); err != nil {
 			return result, err
 		}
@@ -156,13 +160,21 @@ func (s *server) getVersion(r *request) (result client.Version, err error) {
 
 // loadStoredEntries prepares r for questions about the enforcement of versions. If the disk fails, an operator's old version awaits
 // more hosts instead, whereas a tenant's would not be found.
-func (s *server) loadStoredEntries(r *request, versions []uint64) (err error) {
-	r.storedEntries, err = s.Replica.LoadStoredEntries(r.actor, versions)
-	for _, entry := range r.storedEntries {
-		r.workCost += costPerHistoryLookup + time.Duration(entry.StoredSize)*costPerResponseByte
+func (s *server) loadStoredEntries(r *request, versions []uint64) error {
+	const versionsPerStep = 8 // Each can have megabytes of values, which are read with it.
+	r.storedEntries = intent.StoredEntries{}
+	meter := newQueryMeter(r, 0)
+	for chunk := range slices.Chunk(versions, versionsPerStep) {
+		entries, err := s.Replica.LoadStoredEntries(r.actor, chunk)
+		if err != nil && r.isFromTenant() {
+			return err
+		}
+		var cost time.Duration
+		for version, entry := range entries {
+			r.storedEntries[version] = entry
+			cost += costPerHistoryLookup + time.Duration(entry.StoredSize)*costPerResponseByte
+		}
+		meter.ChargeWork(r.Context(), cost)
 	}
-	if r.isFromTenant() {
-		return err
-	}
-	return nil
+	return r.Context().Err()
 }

@@ -59,6 +59,7 @@ func (r *VersionRead) Load(stored history.Stored) error {
 	matches := false
 	if len(fragments) > 0 {
 		operations = history.JoinEntries(fragments)
+		r.StoredSize = operations.StoredSize
 		decoded := r.tail.Operations.DecodeRecord(operations)
 		for _, part := range decoded.Parts {
 			r.names[part.TenantId] = part.TenantName

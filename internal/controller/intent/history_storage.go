@@ -107,6 +107,9 @@ func LoadStoredEntries(tail *history.Tail, stored history.Stored, versions []uin
 		}
 		if len(fragments) > 0 {
 			if joined := history.JoinEntries(fragments); len(joined.Data) > 0 {
+				if tail.Operations.DecodeRecord(joined).HasPeeringRequestScopes { // Otherwise its scope depends on its summaries.
+					joined.Data = joined.AppendScopeEntry(nil)
+				}
 				entries[version] = joined
 			}
 		}

@@ -1,0 +1,42 @@
+# Fair queues in place of the throttle
+
+## Problem
+
+The [throttle](admission-by-cost.md) had grown one correction for each finding ([flooding-tenants](flooding-tenants.md)), and parts of it did not fit a region:
+
+- It sorted all waiting accounts every 2 ms, and scanned every account for each scrape and every 10 s. The rate limiters scanned all buckets under their lock.
+- The scheduler hashed 100,000 tenants into 65,536 loads, so a light tenant could inherit a heavy one's.
+- Above 100 requests a second, a tenant's request rate counted toward flooding. The region's ten busy tenants at 400 each would have taken 40% of a 25% total.
+- A transaction was estimated by the record-level estimator twice under the state's lock, and for a tenant's token once more on the applier. That was 8 µs per change.
+- Each of its lanes had a burst of 100 ms of work, and tenants that started at once used all of them.
+
+## Design
+
+Each class has token buckets for small and large requests, and a start-time fair queue in front of each. An account's finish tag advances by the
+prediction when a request arrives, and the charge replaces that prediction. A timer per bucket replaces the polling. Accounts, rate limits and the
+scheduler's loads are in maps of two generations, which need no scan. A tenant's burst is 10 ms of work.
+
+A request has one estimate, from the descriptors of its operations. The record-level estimator remains only as the budget of a batch, and for replaying level 3.
+It skips single changes of tenants below 4 KiB without peerings. The pause after a stall is now the large bucket's own delay, and the two exemption lanes are one
+urgent queue with an overdraft on the small flooding bucket's share.
+
+## What could not be removed
+
+The aim was one bucket and no flooding state. The code is not shorter: 940 lines against 810.
+
+| Tried or reasoned | Result |
+| --- | --- |
+| Fair queueing alone (reasoned) | Flooding tenants would keep 20% of each class, where promise 6 gives fifteen of them 2.5% and 0.1%. And another tenant's large request would wait for a bucket that they keep empty. |
+| A virtual clock for each account (reasoned) | A debt that was priced during a flood outlasts it by up to 40 minutes. Draining it at the current rate is a shared bucket again. |
+| Flooding detected for each replica and bucket, with no total and no reports (49588711) | `noisy-tenants` had a p50 of 29 and 78 ms, and a replica grew by 294 and 744 MiB, against 6 ms and 194 MiB with the throttle. Every bucket was near its 20%, none above. A sender that rotated among the replicas had 342 peering changes accepted, against 4. |
+| Urgent requests with a bucket of their own on each replica (the same commit) | A sender that awaits each response stays below four attempts a second, and got 292 wide changes accepted, against 20. Their share is now charged by every replica. |
+| One mean cost for each account (reasoned) | A revocation after a bulk load would count as large. |
+
+Those runs lasted 30 s, on 16 CPUs beside other work.
+
+A profile of the first 2 s showed one more cause, which no admission sees: a batch of 1,000 rejected transactions held the applier for 87 ms. Each
+conflict check decoded 33 rules before it searched an index that already existed. It now searches first, and a long batch is followed by a pause.
+
+## Measurements
+
+Admitting, charging and releasing a request takes 0.68 µs with 100,000 accounts (`BenchmarkAdmission`, on a loaded machine).
