@@ -162,9 +162,10 @@ func (q *FairQueue) getBucket(key AccountKey, kind bucketKind) *bucket {
 	}
 	if q.buckets[id] == nil {
 		b := newBucket(id)
-		if kind == bucketUrgent {
+		switch kind {
+		case bucketUrgent:
 			b.share = q.getBucket(key, bucketFloodingSmall).share
-		} else if kind == bucketFloodingLarge {
+		case bucketFloodingLarge:
 			b.superior = q.getBucket(key, bucketLarge)
 			b.superior.inferior = b
 		}
