@@ -15,6 +15,9 @@ const (
 	minLimit = 16 * (packetCost + 64)
 	// contentionTime is how long a second tenant counts as present. A tenant that is alone keeps the whole queue, which suits TCP.
 	contentionTime = time.Second
+	// graceWindowCount is the number of consecutive windows with a standing queue in which nothing is dropped. A worker that was
+	// descheduled, or got one burst, empties its queue within them.
+	graceWindowCount = 5
 	// slotBits sizes the table of tenants. Those with equal hashes share one limit.
 	slotBits = 12
 )
@@ -24,6 +27,7 @@ type Shedder struct {
 	slots *[1 << slotBits]slot
 	// limit is the cost that a tenant may reach in a window, or 0.
 	limit                  int
+	standingWindowCount    int
 	windowIndex            uint32
 	windowEnd, contendedAt time.Duration
 	current                windowUsage
@@ -62,7 +66,7 @@ func (s *Shedder) Admit(tenantID uint64, size int, now time.Duration) bool {
 	return true
 }
 
-// beginWindow lowers the limit by a quarter after a window with a standing queue, and otherwise raises it by an eighth.
+// beginWindow lowers the limit by a quarter after a window with a standing queue, once the grace has ended, and otherwise raises it by an eighth.
 func (s *Shedder) beginWindow(now time.Duration) {
 	if s.slots == nil {
 		s.slots = new([1 << slotBits]slot)
@@ -71,7 +75,11 @@ func (s *Shedder) beginWindow(now time.Duration) {
 	if last.tenantCount > 1 {
 		s.contendedAt = now
 	}
+	if s.standingWindowCount++; last.wasQueueEmpty {
+		s.standingWindowCount = 0
+	}
 	switch {
+	case s.limit == 0 && s.standingWindowCount < graceWindowCount:
 	case s.contendedAt == 0 || now > s.contendedAt+contentionTime || last.wasQueueEmpty && !last.hasDropped:
 		s.limit = 0
 	case last.wasQueueEmpty:

@@ -70,3 +70,11 @@ func TestNothingIsShedWithoutOverloadOrWithoutAHeavierTenant(t *testing.T) {
 		require.Greater(t, totalRate, 249_000, len(rates))
 	}
 }
+
+func TestOneBacklogThatFitsTheQueueIsNotShed(t *testing.T) {
+	var shedder Shedder
+	for index := range queueLength {
+		tenantID := uint64(min(index%100, 1))
+		require.True(t, shedder.Admit(tenantID, 64, time.Second+time.Duration(index)*forwardingTime), index)
+	}
+}
