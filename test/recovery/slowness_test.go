@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -32,14 +33,37 @@ func (f *fixture) setSyncDelay(delay time.Duration, replicas ...*cluster.Replica
 // buildPadding returns incompressible operations that leave the policy as it is.
 func buildPadding(ruleCount int) (operations []client.Operation) {
 	for range ruleCount {
-		rule := client.Rule{Network: "main", Direction: client.DirectionIngress, Priority: 2, Action: client.ActionAllow}
-		for range 8 {
-			rule.Name += strings.ToLower(rand.Text())
-		}
+		rule := client.Rule{Name: generateLongName(), Network: "main", Direction: client.DirectionIngress, Priority: 2, Action: client.ActionAllow}
 		operations = append(operations, client.Operation{Type: client.OperationRulePut, Tenant: tenantName, Rule: &rule},
 			client.Operation{Type: client.OperationRuleDelete, Tenant: tenantName, Name: rule.Name})
 	}
 	return operations
+}
+
+// generateLongName returns a name with 130 random bytes.
+func generateLongName() (name string) {
+	for range 8 {
+		name += strings.ToLower(rand.Text())
+	}
+	return name
+}
+
+// growState adds tenantCount tenants without ports. Each adds 780 kB to a compressed snapshot.
+func (f *fixture) growState(writer *client.Client, tenantCount int) {
+	for index := range tenantCount {
+		tenant := fmt.Sprintf("padding-%d", index)
+		operations := []client.Operation{
+			{Type: client.OperationTenantCreate, Tenant: tenant},
+			{Type: client.OperationNetworkCreate, Tenant: tenant, Network: &client.Network{Name: "main", CIDR: "10.0.0.0/24"}},
+		}
+		for range 2000 {
+			operations = append(operations, client.Operation{Type: client.OperationRulePut, Tenant: tenant, Rule: &client.Rule{
+				Name: generateLongName(), Network: "main", Direction: client.DirectionIngress, Priority: 2,
+				Action: client.ActionAllow, TargetGroup: generateLongName(), RemoteGroup: generateLongName(),
+			}})
+		}
+		f.commitOperations(writer, operations...)
+	}
 }
 
 // startWriters commits small transactions until the test ends. The returned function waits for count further commits.
@@ -114,7 +138,8 @@ func TestSlowClusterWithOneReplicaDownMakesProgress(t *testing.T) {
 	f := newFixtureWith(t, cluster.Config{ReplicaCount: 5, ObserveSyncs: true})
 	current, lagging, erased, failed, staleSwitch := f.Replicas[:2], f.Replicas[2], f.Replicas[3], f.Replicas[4], f.Switches[1]
 	require.NoError(t, errors.Join(lagging.Kill(), failed.Kill(), staleSwitch.Kill()))
-	for range 24 { // The transfer is compressed, and each name occurs twice.
+	f.growState(f.Client, 8)
+	for range 24 { // These make a snapshot due.
 		f.commitOperations(f.Client, buildPadding(2000)...)
 	}
 	isDeletion := func(operation client.Operation) bool { return operation.Rule == nil }

@@ -106,11 +106,9 @@ func TestFollowerWithLargeBacklogCatchesUpOverASlowLink(t *testing.T) {
 func TestWatchIsCompleteAcrossASnapshotOverASlowLink(t *testing.T) {
 	requireCatchUpBySnapshot(t, func(f *fixture, current []*cluster.Replica) {
 		writer := f.newClient(current...)
-		for range 12 {
-			f.commitOperations(writer, buildPadding(2000)...)
-		}
+		f.growState(writer, 4)
 		rule := client.Rule{Name: "short", Network: "main", Direction: client.DirectionIngress, Priority: 2, Action: client.ActionAllow}
-		for range 7 { // These make a snapshot due, and add little to its size.
+		for range 17 { // These make a snapshot due, and add little to its size.
 			f.commitOperations(writer, slices.Repeat([]client.Operation{
 				{Type: client.OperationRulePut, Tenant: tenantName, Rule: &rule}, {Type: client.OperationRuleDelete, Tenant: tenantName, Name: rule.Name},
 			}, 2000)...)
