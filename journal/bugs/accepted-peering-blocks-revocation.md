@@ -13,4 +13,4 @@ After one 429 and one accepted peering, a tenant's revocations got 429 on all re
 - **Cost:** With many flooding tenants, that share admits only two or three exempt changes of 2,000 hosts a second on each replica.
   A sender that retries faster, as a
   `Queue` does after a refusal, waits for the lanes, except with deletions ([retried-revocation-stays-refused](retried-revocation-stays-refused.md)).
-- **Test:** `TestFloodingTenantRevokesAfterAnUnforeseenCost` got 429. `TestExemptionsFromAClosedLaneAreBounded` checks the bounds.
+- **Test:** `TestFloodingTenantRevokesAfterAnUnforeseenCost` got 429. `TestUrgentRequestsPassAClosedBucketWithinAShare` checks the bounds.

@@ -8,4 +8,4 @@ A tenant within its rate limit got an operator's large changes refused.
 - **Cause:** Operators' accounts shared their lanes with tenants' tokens.
 - **Fix:** They have lanes of their own.
 - **Cost:** An operator's large request and a tenant's can run at the same time, each with its share.
-- **Test:** `TestTenantCannotOccupyTheLaneOfOperators` was refused.
+- **Test:** `TestTenantCannotDelayOperatorsSmallChanges` was refused.

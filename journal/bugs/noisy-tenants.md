@@ -111,4 +111,4 @@ Twenty tenants that start expensive requests at once delay another tenant's chan
   `TestSimultaneousLargeBodiesArriveAtALimitedRate` fail without the two later fixes.
   `TestChangesOfSpansStayOffTheApplier`, `TestTransactionOfOnlyPeeringsIsPreparable`, `TestConsecutiveUpdatesForTheSameHostsAreQueuedOnce`, `TestPacedChangeTakesFewSlotsUntilItIsDue`,
   `TestLargeTransactionsInPreparationDoNotDelayABusySender` and `TestEntryWithManyTransactionsCausesSnapshot` fail without the last four.
-  `TestPreparedSpansEqualSerialOnes` compares results and hashes. `TestTenantsThatStartAtOnceDoNotSaturateALane` is expected to fail.
+  `TestPreparedSpansEqualSerialOnes` compares results and hashes. `TestTenantsThatStartAtOnceGetOnlyTheShareOfOneBucket` is expected to fail.

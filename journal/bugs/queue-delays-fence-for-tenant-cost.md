@@ -9,4 +9,4 @@ One tenant's backlog in a portal's queue delayed its fences and its other tenant
 - **Fix:** An administrator's batch waits at most 20 ms. Without any wait it would lose each turn to waiting transactions. The slowest
   commit then took 80 ms.
 - **Cost:** Such a batch gets 429 sooner, and competes for its lane for a smaller part of the time.
-- **Test:** `TestAdministratorsBatchDoesNotAwaitABusyLane` waited 2 s.
+- **Test:** `TestAdministratorsBatchDoesNotAwaitABusyQueue` waited 2 s.

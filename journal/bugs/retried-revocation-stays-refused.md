@@ -9,4 +9,4 @@ A flooding tenant that retried a revocation over four times a second got 429 for
 - **Fix:** Above that rate, four small transactions a second still pass if they only delete rules, peerings or ports. They use what slower
   senders leave of the exempt share.
 - **Cost:** Flooding tenants can commit those deletions sooner. A `rule_put` or `port_regroup` that revokes still needs the lower rate.
-- **Test:** `TestExemptionsFromAClosedLaneAreBounded` and `TestFloodingTenantRevokesAfterAnUnforeseenCost` failed without the fix.
+- **Test:** `TestUrgentRequestsPassAClosedBucketWithinAShare` and `TestFloodingTenantRevokesAfterAnUnforeseenCost` failed without the fix.

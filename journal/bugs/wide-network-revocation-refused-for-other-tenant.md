@@ -8,4 +8,4 @@ A flooding tenant's revocations in a wide network got 429 because of another flo
 - **Cause:** The charge for those hosts made each change large, and all flooding tenants share the lane of large requests.
 - **Fix:** That of [accepted-peering-blocks-revocation](accepted-peering-blocks-revocation.md). No deletion was then refused.
 - **Cost:** See there.
-- **Test:** `TestFloodingTenantRevokesAfterAnUnforeseenCost` got 429. `TestExemptionsFromAClosedLaneAreBounded` also checks the recovery.
+- **Test:** `TestFloodingTenantRevokesAfterAnUnforeseenCost` got 429. `TestUrgentRequestsPassAClosedBucketWithinAShare` also checks the recovery.

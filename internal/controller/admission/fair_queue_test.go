@@ -323,6 +323,16 @@ func TestTenantCannotDelayOperatorsSmallChanges(t *testing.T) {
 	})
 }
 
+func TestUsageIsTheSumOfATenantsAccounts(t *testing.T) {
+	s := newSimulation()
+	for _, origin := range []Origin{OriginTenant, OriginAdministrator} {
+		s.AddCharge(Charge{AccountKey: AccountKey{Tenant: "busy", Origin: origin}, Cost: 10 * time.Second})
+	}
+	s.AddCharge(Charge{AccountKey: AccountKey{Tenant: "moderate"}, Cost: 11 * time.Second})
+	require.Equal(t, "busy", s.ListTopUsage(1)[0].Tenant)
+	require.Equal(t, "busy", s.ListBusiestUsage(1)[0].Tenant)
+}
+
 // Small requests add the 10 ms with which each tenant is still light.
 func TestTenantsThatStartAtOnceGetOnlyTheShareOfOneBucket(t *testing.T) {
 	var maxCost time.Duration
