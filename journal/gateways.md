@@ -69,5 +69,7 @@ Outbound packets of different flows cannot share a write to a TUN device. Not bu
 The first gateway served packets in order of arrival. One guest's flood of small packets then cost another tenant 1,377 of 2,000 probes, because a host forwards
 faster than a gateway's worker writes. With approximate fair dropping it lost none, at a p99 of 13 ms. An inbound flood's p99 fell from 8.6 to 3.6 ms.
 
+A first version acted on one window of 4 ms. It dropped allowed packets at 3,000 a second whenever the worker had been descheduled, in 4 of 8 lab runs on a busy machine. It now waits for five.
+
 The worker's scheduler would be exact, and was not tried. It flushes after each port and copies waiting packets, and the GSO messages across tenants are half of the inbound rate.
 Dropping starts only with a second tenant, because a lone TCP stream is best served by the whole queue.

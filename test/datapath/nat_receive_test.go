@@ -16,6 +16,7 @@ func TestMasqueradingCannotDivertTunnelPackets(t *testing.T) {
 	for _, name := range []string{"container", "local user", "before the reservation"} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
+			f.waitForReadiness(0, "ok") // The switch has then reserved its ports.
 			container := f.addContainer(0)
 			f.runOnHost(0, "echo 600 >/proc/sys/net/netfilter/nf_conntrack_udp_timeout; nft add rule nat out ip saddr 198.51.100.1 masquerade")
 			socket := listenUDP(t, container, packet.GenevePort)
