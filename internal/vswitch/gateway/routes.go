@@ -21,6 +21,9 @@ var unroutableRanges = []netip.Prefix{
 	netip.MustParsePrefix("169.254.0.0/16"), netip.MustParsePrefix("224.0.0.0/3"),
 }
 
+// sharedAddressSpace is private to a provider (RFC 6598).
+var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
+
 // findUplinks returns the devices on which the kernel would forward a packet of pool to the outside.
 // The lookup covers the forwarding setting, reverse path filters and routing rules.
 func findUplinks(deviceIndex int, pool netip.Prefix) (uplinkIndexes []int, err error) {
@@ -65,8 +68,9 @@ func getDestination(route *netlink.Route) netip.Prefix {
 	return destination
 }
 
-// listProtectedPrefixes returns what no guest may reach through the gateway: the unroutable ranges, the host's own addresses,
-// and the underlay. That is the subnet of the tunnel address's device and, if the device is no uplink, its other routes.
+// listProtectedPrefixes returns what no guest may reach through the gateway: the unroutable ranges, the host's own addresses, each private
+// prefix that is routed to a device other than an uplink, and the underlay. That is the subnet of the tunnel address's device and, if
+// the device is no uplink, its other routes.
 func listProtectedPrefixes(routes []netlink.Route, tunnelAddress netip.Addr, uplinkIndexes []int) []netip.Prefix {
 	prefixes, underlayIndex := slices.Clone(unroutableRanges), -1
 	if link, err := netio.FindAddressLink(tunnelAddress); err == nil {
@@ -76,7 +80,10 @@ func listProtectedPrefixes(routes []netlink.Route, tunnelAddress netip.Addr, upl
 	for _, route := range routes {
 		isViaUnderlay := slices.ContainsFunc(listNextHops(&route), func(hop *netlink.NexthopInfo) bool { return hop.LinkIndex == underlayIndex })
 		isUnderlay := isViaUnderlay && (route.Scope == netlink.SCOPE_LINK || isUnderlaySeparate)
-		if destination := getDestination(&route); destination.Bits() > 0 && (route.Table == unix.RT_TABLE_LOCAL || isUnderlay) {
+		isInternal := slices.ContainsFunc(listNextHops(&route), func(hop *netlink.NexthopInfo) bool { return !slices.Contains(uplinkIndexes, hop.LinkIndex) })
+		destination := getDestination(&route)
+		isPrivate := destination.Addr().IsPrivate() || sharedAddressSpace.Contains(destination.Addr())
+		if destination.Bits() > 0 && (route.Table == unix.RT_TABLE_LOCAL || isUnderlay || isInternal && isPrivate) {
 			prefixes = append(prefixes, destination)
 		}
 	}

@@ -76,7 +76,10 @@ func (t *Table) GetOutsideID(endpoint *Endpoint, privateIP netip.Addr) uint64 {
 
 // FindInboundEndpoint returns the local endpoint portID if it has the public address outsideID. It does not allocate.
 func (t *Table) FindInboundEndpoint(portID, outsideID uint64) (Endpoint, bool) {
-	endpoint, _ := t.GetLocalEndpoint(portID)
+	endpoint, found := t.GetLocalEndpoint(portID)
+	if !found {
+		return endpoint, false
+	}
 	nat := t.findNAT(&endpoint, outsideID)
 	return endpoint, nat.IsSet()
 }
@@ -123,7 +126,7 @@ func (t *Table) resolveInbound(flow *Flow, decision *Decision) DropReason {
 	if *destination, found = t.GetLocalEndpoint(flow.DestinationPortID); !found {
 		return DropUnknownPort
 	}
-	t.consultSegment(destination.NetworkID, &decision.Dependencies)
+	installed := t.consultSegment(destination.NetworkID, &decision.Dependencies)
 	t.consultSegment(GatewayListID, &decision.Dependencies)
 	if reason := t.checkGateway(flow); reason != DropNone {
 		return reason
@@ -133,7 +136,7 @@ func (t *Table) resolveInbound(flow *Flow, decision *Decision) DropReason {
 		flow.DestinationIP != netip.AddrFrom4(nat.PublicIP) && t.GetOutsideID(destination, flow.DestinationIP) != flow.SourcePortID {
 		return DropStaleTunnel
 	}
-	if !t.isOutsideAddress(destination.NetworkID, flow.SourceIP) {
+	if !t.isOutsideAddress(destination.NetworkID, flow.SourceIP) || installed.isFromRoutedPrefix(flow) {
 		return DropSpoofedSource
 	}
 	decision.Source, decision.Translation.NAT = Endpoint{ID: flow.SourcePortID}, nat

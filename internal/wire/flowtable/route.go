@@ -102,6 +102,17 @@ func (t *Table) resolveRoute(installed *segment, flow *Flow, decision *Decision)
 	return installed.resolvePort(route.PortID, decision)
 }
 
+// isFromRoutedPrefix reports whether a route would take the reply to a flow from a gateway. The rules for that route's prefix must not admit it.
+// A shared address needs no check, because no rule opens it. Any router may send an ICMP error, whose quoted packet is checked instead.
+func (s *segment) isFromRoutedPrefix(flow *Flow) bool {
+	isRouterError := flow.Protocol == protocolICMP && (flow.ICMPType == icmpDestinationUnreachable || flow.ICMPType == icmpTimeExceeded)
+	if IsSharedID(flow.SourcePortID) || isRouterError {
+		return false
+	}
+	route, found := s.findRoute(flow.SourceIP, flow.SourceIP.BitLen())
+	return found && route.Destination.Bits() > 0 && !s.isNextHop(&route, flow.DestinationPortID)
+}
+
 // acceptsRoutedPacket reports whether the local decision.Destination is the next hop for a tunnel packet of flow.
 func (t *Table) acceptsRoutedPacket(installed *segment, flow *Flow, decision *Decision) bool {
 	if !t.isOutsideAddress(decision.Destination.NetworkID, flow.DestinationIP) {

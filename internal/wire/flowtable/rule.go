@@ -52,10 +52,12 @@ const (
 	protocolSCTP = 132
 )
 
-// The ICMP types of a tracked connection.
+// The ICMP types that a table treats specially.
 const (
-	icmpEchoReply   = 0
-	ICMPEchoRequest = 8
+	icmpEchoReply              = 0
+	icmpDestinationUnreachable = 3
+	ICMPEchoRequest            = 8
+	icmpTimeExceeded           = 11
 )
 
 // An ICMPMatch selects ICMP messages. HasCode requires HasType.
