@@ -56,3 +56,13 @@ Two wrong guesses:
   leave the fabric. They are now checked as outside traffic.
 - A change of a gateway's role could wait for all earlier changes, as a fence does. An allocation then waited for the end of that gateway's partition, which was
   queued behind the change of role.
+
+The build without the quarantine is caught by the small version of `address-handover`, and so is a gateway that accepts any sender. The lab also found that a gateway
+shed allowed packets after it had been descheduled for a few milliseconds: in 4 of 8 runs on a busy machine, and in none once it tolerated a backlog for 20 ms.
+
+## Cost
+
+[The figures](../docs/performance.md#public-ips) show attachments as fast as other changes, but those 6 and 22% slower at p99 than in `reference`, in two pairs of runs.
+The cause was not isolated. That profile has a ninth more changes, most moves and deletions of ports also await four gateways, and the switches used 19 to 27% more
+CPU time, presumably for the probes of gateways and for the cross-tenant packets that now leave the fabric. A third pair, with the Raft logs on a disk that other work
+saturated, had a p99 of 212 ms for attachments, 206 for the others and 243 in `reference`.

@@ -58,7 +58,7 @@ func List() []Profile {
 		{"wide-network", "a network of 10,000 ports on nearly every host takes a tenth of the changes", 60, 270, generateWideNetwork},
 		{"peering-hub", "changes to a network with 300 peers, and to those peers", 60, 270, generatePeeringHub},
 		{"many-rules", "rule changes in networks of 5,000 and of 50 rules, each on 100 hosts", 60, 270, generateManyRules},
-		{"public-ips", "reference with 60,000 public IPs and 4 gateways, and a tenth more changes that attach one", 60, 300, generatePublicIPs},
+		{"public-ips", "reference with 60,000 public IPs and 4 gateways, where a tenth of the changes attach one", 60, 300, generatePublicIPs},
 		{"noisy-tenants", "reference beside 20 tenants that send the most expensive API requests", 60, 300, generateNoisyTenants},
 		{"large-applies", "reference beside a tenant that applies and prunes 5,000 rules every second", 60, 300, generateLargeApplies},
 		{"slow-disks", "reference with 200 ms syncs on 2% of the hosts", 60, 300, generateSlowDisks},
