@@ -47,3 +47,9 @@ In the third, one relay's VM starved, and 7,922 streams moved.
 - **A VM sends about 40,000 packets a second,** whatever its idle CPU time. Voters that also distribute reach that limit at 10,000 hosts, and then commits do queue behind deltas.
 - **The roofline collapsed there,** to seconds, and did not say that it was saturated: it has no flow control, and its event loops were 6% busy. It now has `-window`, and reports a change above 2 s as saturation.
 - **30,000 real switches did not fit on 24 machines of 32 GiB.** Each lab process held 6.2 GiB, and the kernel killed it while 1,250 switches loaded their tables into memory and into stores on tmpfs.
+
+## Questions for the next cluster
+
+With the leader's messages to relays limited, is a commit at 30,000 hosts as fast as without load? How do three voters alone compare at that size?
+And do a cold start and a zone's loss keep the recovery bounds with relays, which one machine has too little CPU time to show? These need a client,
+three voters, nine relays and twelve machines of mostly emulated hosts.
