@@ -96,7 +96,8 @@ func (b *batchSender) startBatch(ctx context.Context, batch []*Submission) {
 // finishHead waits for the oldest batch in flight, and handles its result. test/models/batches.pml checks these cases.
 func (b *batchSender) finishHead(ctx context.Context) {
 	head := b.window.takeHead()
-	if head.predecessor != 0 && (HasStatus(head.err, http.StatusConflict) || HasStatus(head.err, http.StatusBadRequest)) {
+	isRejected := HasStatus(head.err, http.StatusConflict) || HasStatus(head.err, http.StatusBadRequest)
+	if head.predecessor != 0 && isRejected && !needsNewSession(head.err) {
 		if !IsOutcomeUnknown(head.err) {
 			b.requeueSubmissions(slices.Concat(head.submissions, b.window.cancelCalls()))
 			return

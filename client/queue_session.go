@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A session that was idle for sessionCheckDelay is checked before its next batch. Other sessions cannot displace it for
-	// twice as long. After maxSessionIdleTime, which is half of a replica's limit, it is replaced.
-	sessionCheckDelay  = time.Minute
+	// A session that was idle for sessionCheckDelay is checked before its next batch, because a restore or the limit on stored
+	// results can end it at any time. After maxSessionIdleTime, which is half of a replica's limit, it is replaced.
+	sessionCheckDelay  = 2 * refusalRetryDelay
 	maxSessionIdleTime = 5 * time.Minute
 	// maxSessionRenewalCount bounds the queues of a client that replace their session at a time. A tenant has 64 sessions.
 	maxSessionRenewalCount = 16

@@ -47,7 +47,7 @@ func submitAfterSessionEnd(t *testing.T, idleDuration time.Duration) error {
 }
 
 func TestSessionThatEndedWhileIdleSurvivesFailedReplica(t *testing.T) {
-	for _, idleDuration := range []time.Duration{sessionCheckDelay, time.Hour} {
+	for _, idleDuration := range []time.Duration{time.Second, time.Hour} {
 		synctest.Test(t, func(t *testing.T) { require.NoError(t, submitAfterSessionEnd(t, idleDuration)) })
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -126,8 +127,26 @@ func TestBatchAfterShortPauseIsTheOnlyRequest(t *testing.T) {
 			return newWindowResponse(batch, 0)
 		})
 		commitOnce(t, queue)
-		time.Sleep(sessionCheckDelay - time.Second)
+		time.Sleep(sessionCheckDelay - time.Millisecond)
 		commitOnce(t, queue)
 		require.Equal(t, 2, requestCount)
+	})
+}
+
+func TestSuccessorIsNotRepeatedInASessionThatHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newScriptedQueue(t, QueueOptions{}, func(_ context.Context, batch Batch) *http.Response {
+			time.Sleep(roundTripTime)
+			if batch.Session != "s" || batch.Sequence <= 2 {
+				return newWindowResponse(batch, 8)
+			}
+			// Without a response, a repetition would have an unknown outcome.
+			assert.EqualValues(t, 3, batch.Sequence)
+			return newResponse(http.StatusConflict, unknownSessionProblem)
+		})
+		commitOnce(t, queue)
+		submitForTenants(t, queue, "a")
+		synctest.Wait()
+		commitOnce(t, queue)
 	})
 }

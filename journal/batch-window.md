@@ -54,12 +54,14 @@ So the further requests cost the replicas 8 to 30% more CPU time at this rate. T
 
 ## The check of an idle session
 
-After 200 ms without a batch, a queue first checked its session, which doubled the latency of a sender with few changes. The check exists because an
-ended session and a lost attempt together leave the outcome unknown. Since level 3 no other session can displace one for 2 minutes after its last use, so the
-check now starts after 1 minute. Within that minute only a restore or the limit of 64 MiB ends a session. Together with a lost attempt, those give an unknown outcome, as they always did for a busy queue.
+After 200 ms without a batch, a queue first checks its session, which doubles the latency of a sender with few changes: 6.0 ms before a commit of 5.7 ms,
+between machines. The check exists because an ended session and a lost attempt together leave the outcome unknown. It stays, because no cheaper option keeps that guarantee.
 
 | Rejected | Why |
 | --- | --- |
+| The check starts after 1 minute (built in f2391845, and reverted) | No other session can displace one for 2 minutes, but a restore or the limit of 64 MiB can. With a lost attempt, the outcome was then unknown. |
+| The check is sent beside the batch | If it finds no session, the batch may still have been applied just before the session ended. |
+| An ended session leaves its last sequence number behind | That decides whether the batch was applied, with no further request. But these records need a limit too, beyond which the outcome is unknown again, and a backup lacks the sessions that were created after it. |
 | A background request that keeps the session alive | 100,000 idle tenants would write 1,700 log entries a second. |
 | The first batch creates its session | A delayed copy could create it again, and apply the batch twice. |
 | Replicas record the latest use of any ended session | It compares the clocks of replicas with a duration at the client, and gains only the case of a restore. |
