@@ -52,6 +52,17 @@ func decodeEndMark(sector []byte) (sequence uint64, isIntact bool) {
 
 func (l *Log) getEndMarkPath() string { return filepath.Join(filepath.Dir(l.path), endMarkName) }
 
+// syncStoredEndMark precedes readEndMark if the caller will treat the mirror's record as durable.
+func (l *Log) syncStoredEndMark() error {
+	file, err := os.Open(l.getEndMarkPath())
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(syncAndDropCache(file), file.Close())
+}
+
 func (l *Log) readEndMark() error {
 	contents, err := os.ReadFile(l.getEndMarkPath())
 	if err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -72,6 +72,9 @@ func Open(directory *durable.Directory, path string, visit func(sequence uint64,
 		return nil, err
 	}
 	l := &Log{directory: directory, path: path, segments: segments, lastSequence: max(segments[0].firstSequence, 1) - 1}
+	if err := l.syncStoredEndMark(); err != nil {
+		return nil, err
+	}
 	if err := l.readEndMark(); err != nil {
 		return nil, err
 	}

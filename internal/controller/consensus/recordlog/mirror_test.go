@@ -163,6 +163,16 @@ func TestMirroredAppendAwaitsBothSyncs(t *testing.T) {
 	}
 }
 
+// After a crash, the mirror's record can be in the page cache alone. A replica acknowledges what Open returns without a write.
+func TestOpenAwaitsSyncOfMirror(t *testing.T) {
+	f := newFixture(t, 100)
+	f.appendMirrored(20)
+	require.NoError(t, os.Remove(f.getEndMarkPath()))
+	require.NoError(t, os.Symlink(os.DevNull, f.getEndMarkPath()))
+	_, _, err := f.openLog()
+	require.ErrorIs(t, err, unix.EINVAL)
+}
+
 func TestMirroredAppendFailsAfterTruncationOrDeletionOfTheMark(t *testing.T) {
 	for _, damage := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 0) }} {
 		f := newFixture(t, 100)

@@ -55,9 +55,7 @@ func (l *Log) readSegment(s *segment, isTail bool, visit func(uint64, []byte) er
 	defer file.Close()
 	identity, err := l.directory.GetIdentity(file)
 	if err == nil && isTail {
-		// Recovery must see only durable data. The page cache can hold dirty pages of a killed
-		// process, and pages that a failed fdatasync marked clean without writing them.
-		err = errors.Join(durable.SyncData(file), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		err = syncAndDropCache(file)
 	}
 	if err != nil {
 		return err
@@ -95,6 +93,12 @@ func (l *Log) readSegment(s *segment, isTail bool, visit func(uint64, []byte) er
 			return err
 		}
 	}
+}
+
+// syncAndDropCache makes later reads of file return only durable data. The page cache can hold dirty pages of a killed
+// process, and pages that a failed fdatasync marked clean without writing them.
+func syncAndDropCache(file *os.File) error {
+	return errors.Join(durable.SyncData(file), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 }
 
 // skipSegmentHeader reads the records that the library syncs before it gives a segment its name.
