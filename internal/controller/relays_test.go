@@ -1,8 +1,13 @@
 package controller_test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"io"
 	"net/http"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +55,31 @@ func TestRelayForwardsTheAPIToAVoter(t *testing.T) {
 		require.False(t, status.Quorum)
 		require.Equal(t, 2, status.TenantCount)
 		require.Error(t, relayClient.DownloadSnapshot(t.Context(), io.Discard, client.SnapshotOptions{}))
+	})
+}
+
+func TestRelayKeepsAMalformedQueryThatTheVoterMustReject(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		c := controllertest.StartCluster(t, 1)
+		relay := c.AddRelay("relay")
+		_, err := c.NewClient(c.Token, relay).ListTenants(t.Context())
+		require.NoError(t, err)
+		authority, err := os.ReadFile(c.CAFile)
+		require.NoError(t, err)
+		transport := &http.Transport{DialContext: testutil.GetDialFunc(t), TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}}
+		defer transport.CloseIdleConnections()
+		require.True(t, transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(authority))
+		for _, query := range []string{"dry_run=true;wait=2s", "dry_run=true%"} {
+			body := strings.NewReader(`{"operations": [{"type": "tenant_create", "tenant": "blue"}]}`)
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, relay.URL+"/v1/transactions?"+query, body)
+			require.NoError(t, err)
+			request.Header = http.Header{"Authorization": {"Bearer " + c.Token}, "Content-Type": {"application/json"}}
+			response, err := transport.RoundTrip(request)
+			require.NoError(t, err)
+			content, err := io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			require.Contains(t, string(content), "invalid query string", query)
+		}
 	})
 }
 

@@ -79,6 +79,8 @@ func (s *server) forwardRequest(writer http.ResponseWriter, r *http.Request, vot
 	proxy := httputil.ReverseProxy{
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.SetURL(&url.URL{Scheme: "https", Host: voter.APIAddress})
+			// The proxy has removed unparsable parameters. The voter must reject them, or a malformed dry_run would commit.
+			proxied.Out.URL.RawQuery = proxied.In.URL.RawQuery
 		},
 		Transport:     s.VoterTransport,
 		FlushInterval: -1,
