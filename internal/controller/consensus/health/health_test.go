@@ -22,7 +22,8 @@ type driver struct {
 
 // newLeader returns the driver of a leader whose followers are healthy and have stored every entry.
 func newLeader(voterCount int) *driver {
-	d := &driver{Observation: Observation{IsLeader: true, HasLeader: true, Time: time.Unix(1, 0), Voters: Voters{{IsSelf: true, TransferAge: never}}}}
+	self := Voter{IsSelf: true, IsProbed: true, EchoAge: never, TransferAge: never, ReceiveAge: never}
+	d := &driver{Observation: Observation{IsLeader: true, HasLeader: true, Time: time.Unix(1, 0), Voters: Voters{self}}}
 	for range voterCount - 1 {
 		d.Voters = append(d.Voters, Voter{
 			Rank: RankExchanges, ReceivesLargePackets: true, SendsLargePackets: true, IsActive: true, IsReplicating: true,
