@@ -113,6 +113,17 @@ func TestOneReplicaSufficesToReachTheCluster(t *testing.T) {
 	}
 }
 
+func TestDivergedHolderAndDamagedReplicaLeaveNoMajority(t *testing.T) {
+	diverged := client.ReplicaStatus{Role: "joining", Detail: "stored state is suspect: a majority of the replicas has committed other entries"}
+	candidate, joining := client.ReplicaStatus{Role: "candidate"}, client.ReplicaStatus{Role: "joining"}
+	type statuses = []client.ReplicaStatus
+	secondIsDamaged := []bool{false, true, false}
+	require.True(t, oracle.IsMajorityLostToDivergence(statuses{diverged, joining, candidate}, secondIsDamaged))
+	require.False(t, oracle.IsMajorityLostToDivergence(statuses{diverged, candidate, joining}, secondIsDamaged), "an intact replica is joining")
+	require.False(t, oracle.IsMajorityLostToDivergence(statuses{diverged, candidate, candidate}, secondIsDamaged), "the damaged replica votes")
+	require.False(t, oracle.IsMajorityLostToDivergence(statuses{joining, joining, candidate}, []bool{true, true, false}), "no replica has diverged")
+}
+
 func TestOnlyACommitProofExemptsABlockedElection(t *testing.T) {
 	waiting := client.ReplicaStatus{Role: "follower", Detail: "waiting for a replica that holds log index 9, which a witness saw committed"}
 	candidate, joining := client.ReplicaStatus{Role: "candidate"}, client.ReplicaStatus{Role: "joining"}

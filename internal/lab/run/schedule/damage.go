@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -47,22 +48,34 @@ func (r *run) saveDiskImages() {
 	}
 }
 
-// getUsedSize leaves out the part of an end mark that only large records use. It would attract the damage, which is harmless there.
-func getUsedSize(filePath string, file deployment.File) int {
-	if path.Base(filePath) == "end-mark" {
-		return min(len(file.Data), 2*deployment.SectorSize)
+func isEndMark(filePath string) bool { return path.Base(filePath) == "end-mark" }
+
+// getSelectionSize counts an end mark as one sector. Most of it is unused, so it must not displace the log as the largest file.
+func getSelectionSize(filePath string, file deployment.File) int {
+	if isEndMark(filePath) {
+		return min(len(file.Data), deployment.SectorSize)
 	}
 	return len(file.Data)
 }
 
-// damageFile returns file after damage of the given kind. A sector or a bit is among the first usedSize > 0 bytes.
-func damageFile(random *rand.Rand, kind string, file deployment.File, usedSize int) deployment.File {
+// drawDamageRange returns the size of the prefix of file that gets the damage. Records of all sizes fill an end mark from its
+// start, so a prefix of 1, 2, 4 or more sectors, up to the whole file, is equally likely.
+func drawDamageRange(random *rand.Rand, filePath string, file deployment.File) int {
+	if !isEndMark(filePath) {
+		return len(file.Data)
+	}
+	lastSectorIndex := uint(len(file.Data)-1) / deployment.SectorSize
+	return min(len(file.Data), deployment.SectorSize<<random.IntN(bits.Len(lastSectorIndex)+1))
+}
+
+// damageFile returns file after damage of the given kind. A sector or a bit is among the first rangeSize > 0 bytes.
+func damageFile(random *rand.Rand, kind string, file deployment.File, rangeSize int) deployment.File {
 	data := slices.Clone(file.Data)
 	switch kind {
 	case damageLastSector:
-		data = data[:(len(data)-1)/deployment.SectorSize*deployment.SectorSize]
+		clear(data[(rangeSize-1)/deployment.SectorSize*deployment.SectorSize : rangeSize])
 	case damageAnySector:
-		start := random.IntN(usedSize) / deployment.SectorSize * deployment.SectorSize
+		start := random.IntN(rangeSize) / deployment.SectorSize * deployment.SectorSize
 		clear(data[start:min(len(data), start+deployment.SectorSize)])
 	case damageTruncation:
 		// Sizes near either end are the likeliest to look like a valid file.
@@ -70,7 +83,7 @@ func damageFile(random *rand.Rand, kind string, file deployment.File, usedSize i
 		file.Size = pickItem(random, []int{distance, len(data) - 1 - distance, random.IntN(len(data))})
 		data = data[:file.Size]
 	case damageBitFlip:
-		data[random.IntN(usedSize)] ^= 1 << random.IntN(8)
+		data[random.IntN(rangeSize)] ^= 1 << random.IntN(8)
 	}
 	return deployment.File{Data: data, Size: file.Size}
 }
@@ -84,7 +97,7 @@ func (r *run) damageDisk(n *node, statePrefix string) (kind, target string) {
 	}
 	kind, target = drawChoice(r.random, damageKinds), pickItem(r.random, paths)
 	if r.drawChance(0.65) {
-		target = slices.MaxFunc(paths, func(a, b string) int { return getUsedSize(a, disk[a]) - getUsedSize(b, disk[b]) })
+		target = slices.MaxFunc(paths, func(a, b string) int { return getSelectionSize(a, disk[a]) - getSelectionSize(b, disk[b]) })
 	}
 	oldFile, hasOldFile := n.image[target]
 	switch {
@@ -99,7 +112,7 @@ func (r *run) damageDisk(n *node, statePrefix string) (kind, target string) {
 		kind = damageDeletion
 		delete(disk, target)
 	default:
-		damaged := damageFile(r.random, kind, disk[target], getUsedSize(target, disk[target]))
+		damaged := damageFile(r.random, kind, disk[target], drawDamageRange(r.random, target, disk[target]))
 		r.logDetail("%s had %d bytes of data and now has %d", target, len(disk[target].Data), len(damaged.Data))
 		disk[target] = damaged
 	}

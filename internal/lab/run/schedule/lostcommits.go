@@ -27,7 +27,7 @@ func (r *run) checkSavedWrites() {
 			})
 		}
 		lost, r.recovery.history = r.listOverwrittenCommits(), nil
-		isBlocked = len(lost) > 0 && clock.Now()-start > r.config.Timeout/2 && oracle.IsElectionBlockedByProof(r.readOwnStatuses())
+		isBlocked = len(lost) > 0 && clock.Now()-start > r.config.Timeout/2 && r.isElectionBlockedByLostCommit()
 		if isBlocked {
 			r.report.Exemptions[oracle.ExemptionBlockedElection]++
 			return nil
@@ -52,12 +52,13 @@ func (r *run) checkSavedWrites() {
 	r.evaluateDeferredLeaks(lost)
 }
 
-// readOwnStatuses returns the result of readOwnStatus for each member.
-func (r *run) readOwnStatuses() (statuses []client.ReplicaStatus) {
+func (r *run) isElectionBlockedByLostCommit() bool {
+	var statuses []client.ReplicaStatus
+	var isDamaged []bool
 	for _, member := range r.listMembers() {
-		statuses = append(statuses, r.readOwnStatus(member))
+		statuses, isDamaged = append(statuses, r.readOwnStatus(member)), append(isDamaged, !member.isIntact)
 	}
-	return statuses
+	return oracle.IsElectionBlockedByProof(statuses) || oracle.IsMajorityLostToDivergence(statuses, isDamaged)
 }
 
 // listWitnesses returns the machines whose stores hold a lost version, and have held it since startTime.

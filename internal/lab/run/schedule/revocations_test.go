@@ -184,6 +184,18 @@ func TestOnlyALaterRequestWithNoHigherVersionProvesALoss(t *testing.T) {
 	require.Contains(t, f.ledger.listOverwritten(), saved)
 }
 
+func TestDamageReachesEverySectorOfAnEndMarkAndMostOftenTheFirst(t *testing.T) {
+	const sectorCount, drawCount = 16, 2000
+	random, hitCounts := rand.New(rand.NewPCG(1, 2)), make([]int, sectorCount)
+	original := deployment.File{Data: slices.Repeat([]byte{0xff}, sectorCount*deployment.SectorSize)}
+	for range drawCount {
+		damaged := damageFile(random, damageAnySector, original, drawDamageRange(random, "raft/state/end-mark", original))
+		hitCounts[slices.Index(damaged.Data, 0)/deployment.SectorSize]++
+	}
+	require.NotContains(t, hitCounts, 0)
+	require.Greater(t, hitCounts[0], drawCount/4)
+}
+
 func TestDamageChangesOnlyACopy(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, kind := range []string{damageLastSector, damageAnySector, damageTruncation, damageBitFlip} {

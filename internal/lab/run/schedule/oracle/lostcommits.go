@@ -31,6 +31,25 @@ func IsElectionBlockedByProof(statuses []apitypes.ReplicaStatus) bool {
 	return activeCount > voterCount/2 && activeCount-waitingCount <= voterCount/2
 }
 
+// divergenceDetail is in the status of a replica that has given up its disk, because that holds a lost commit.
+const divergenceDetail = "a majority of the replicas has committed other entries"
+
+// IsMajorityLostToDivergence reports whether the members that are joining because of a lost commit, together with those that are
+// joining after damage, leave no majority. isDamaged is indexed like statuses.
+func IsMajorityLostToDivergence(statuses []apitypes.ReplicaStatus, isDamaged []bool) bool {
+	var divergedCount, damagedCount int
+	for index, status := range statuses {
+		switch {
+		case status.Role != "joining":
+		case strings.Contains(status.Detail, divergenceDetail):
+			divergedCount++
+		case isDamaged[index]:
+			damagedCount++
+		}
+	}
+	return divergedCount > 0 && len(statuses)-divergedCount-damagedCount <= len(statuses)/2
+}
+
 // A Machine runs the switch of a host. A clone differs from its original at least in Name.
 type Machine struct {
 	Name, HostName, IP string
