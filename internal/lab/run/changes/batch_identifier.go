@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"norvale.example/fabric/internal/lab/check/history"
 )
 
 // sessionWindow is the number of batches whose results a session stores, by docs/batches.md.
@@ -24,6 +27,14 @@ type sentBatch struct {
 	// staleBody is that of the latest earlier batch that the session must reject once it has applied this one, or nil.
 	body, staleBody []byte
 	transactions    []*transaction
+	// reply is that of this batch, and predecessorReply that of its predecessor, or nil.
+	reply, predecessorReply *batchReply
+}
+
+// A batchReply holds the first results of the request with body.
+type batchReply struct {
+	body     []byte
+	attempts atomic.Pointer[[]history.Attempt]
 }
 
 // A batchIdentifier finds the lab's transactions in the requests of one queue.
@@ -46,7 +57,7 @@ func (b *batchIdentifier) expectTransaction(tx *transaction, encoding string) {
 
 // identifyBatch returns the batch with the given body. A request may overtake that of its predecessor, and then waits for it.
 func (b *batchIdentifier) identifyBatch(ctx context.Context, body []byte) (*sentBatch, error) {
-	batch := &sentBatch{body: body}
+	batch := &sentBatch{body: body, reply: &batchReply{body: body}}
 	if err := json.Unmarshal(body, batch); err != nil {
 		return nil, err
 	}
@@ -80,6 +91,9 @@ func (b *batchIdentifier) extendChain(batch *sentBatch) {
 	var latest sentBatch
 	if len(b.chain) > 0 {
 		latest = *b.chain[len(b.chain)-1]
+	}
+	if batch.Predecessor != 0 {
+		batch.predecessorReply = latest.reply
 	}
 	switch {
 	case batch.Predecessor == 0:

@@ -110,6 +110,9 @@ func (recorder *batchRecorder) recordRequest(request *http.Request, requestBody 
 	var attempts []history.Attempt
 	if err == nil {
 		attempts = describeBatchResponse(response.StatusCode, body, len(batch.transactions))
+		if response.StatusCode == http.StatusOK {
+			batch.reply.attempts.CompareAndSwap(nil, new(slices.Clone(attempts)))
+		}
 	} else {
 		attempts = describeBatchFailure(0, err.Error(), isConnected.Load(), len(batch.transactions))
 	}
