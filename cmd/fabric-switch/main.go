@@ -145,7 +145,7 @@ func newRunCommand() *cobra.Command {
 		"largest packet between hosts (default: the MTU of the tunnel address's device or, on lo, of the routes to the peers)")
 	flags.StringSliceVar(&config.Datapath.UnderlayDevices, "underlay-devices", nil,
 		"with --tap, the only `devices` besides the tunnel address's that may carry tunnel packets (default: from routes and probes)")
-	flags.Func("protected-cidrs", "on a gateway, comma-separated `prefixes` that no guest may reach, besides the host's addresses and the underlay",
+	flags.Func("protected-cidrs", "on a gateway, comma-separated `prefixes` that no guest may reach, besides the host's addresses, the underlay and the private prefixes on other devices than the uplink",
 		func(list string) error {
 			for text := range strings.SplitSeq(list, ",") {
 				prefix, err := netip.ParsePrefix(strings.TrimSpace(text))

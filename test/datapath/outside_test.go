@@ -180,6 +180,11 @@ func TestGuestsReachPublicAddressesButNotTheUnderlay(t *testing.T) {
 			return counters.Drops["protected_address"] == uint64(index+1)
 		})
 	}
+	for address, expected := range map[string]string{f.Hosts[0].IP: "protected_address", testbed.ClientIP: "", serverIP: ""} {
+		trace, err := f.Fabric.Client.Trace(t.Context(), "blue", client.TraceRequest{Port: "neighbor", DestinationIP: address, Protocol: "icmp"})
+		require.NoError(t, err)
+		require.Equal(t, expected, trace.Gateways[0].Reason, address)
+	}
 }
 
 // More connections than the block has ports meet a server that keeps each in TIME_WAIT.

@@ -2,8 +2,7 @@ package datapath
 
 import (
 	"cmp"
-
-	"golang.org/x/time/rate"
+	"time"
 
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
@@ -12,8 +11,9 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// maxErrorRate bounds the ICMP errors of one worker per second, as net.ipv4.icmp_msgs_per_sec does.
-const maxErrorRate = 1000
+// A worker sends at most maxErrorCount ICMP errors in each errorInterval for one tenant's addresses. That is the default rate of
+// net.ipv4.icmp_msgs_per_sec. A common limit would let one tenant stop the path MTU discovery of the others.
+const maxErrorCount, errorInterval = 100, 100 * time.Millisecond
 
 var (
 	dropUnallocatedAddress = newDropCounter("unallocated_address")
@@ -30,8 +30,9 @@ type gatewayForwarder struct {
 	mappings mappingCache
 	// The shedders take the place of the scheduler, which would copy packets and split the batches of the uplink.
 	inboundShedder, outboundShedder shedding.Shedder
-	// errorLimiter is nil until the first error.
-	errorLimiter        *rate.Limiter
+	// errorCounts holds, by tenant id, the errors of the interval that ends at errorsExpireAt.
+	errorCounts         map[uint64]int
+	errorsExpireAt      time.Duration
 	current, errorFrame frame
 }
 
@@ -180,7 +181,7 @@ func (g *gatewayForwarder) sendToTarget(f *frame, mapping *gatewayMapping, mark 
 	}
 	mtu := g.getMTU(f, hosts)
 	if f.header.DontFragment && f.getPacketSize() > mtu {
-		g.refuseOversized(f, mtu)
+		g.refuseOversized(f, mapping.tenantID, mtu)
 		return
 	}
 	packet.SetIPv4EthernetHeader(f.data, flowtable.GatewayMAC, mark.Encode())
@@ -209,15 +210,16 @@ func (g *gatewayForwarder) getMTU(f *frame, hosts []mappingHost) int {
 }
 
 // refuseOversized drops f, and tells its sender the MTU. The error comes from the public address, because the gateway's own may be private.
-func (g *gatewayForwarder) refuseOversized(f *frame, mtu int) {
+func (g *gatewayForwarder) refuseOversized(f *frame, tenantID uint64, mtu int) {
 	w := g.worker
 	w.counters.add(dropExceedsMTU, 1)
-	if g.errorLimiter == nil {
-		g.errorLimiter = rate.NewLimiter(maxErrorRate, maxErrorRate/10)
+	if w.timer.now >= g.errorsExpireAt {
+		g.errorCounts, g.errorsExpireAt = make(map[uint64]int), w.timer.now+errorInterval
 	}
-	if f.header.IsICMPError() || f.header.FragmentOffset > 0 || !g.errorLimiter.Allow() { // RFC 1122, section 3.2.2.
+	if f.header.IsICMPError() || f.header.FragmentOffset > 0 || g.errorCounts[tenantID] == maxErrorCount { // RFC 1122, section 3.2.2.
 		return
 	}
+	g.errorCounts[tenantID]++
 	addresses := packet.Addresses{SourceIP: f.header.DestinationIP.As4(), DestinationIP: f.header.SourceIP.As4()}
 	reply := &g.errorFrame
 	reply.data = addresses.AppendFragmentationNeeded(reply.data[:0], f.data, &f.header, mtu)

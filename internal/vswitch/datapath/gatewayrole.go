@@ -99,6 +99,12 @@ func (d *Datapath) CheckGateway() (isGateway bool, err error) {
 	return d.gatewayManager.Check()
 }
 
+// IsProtected implements protocol.Prober.
+func (d *Datapath) IsProtected(address netip.Addr) bool {
+	state := d.publisher.current.Load()
+	return state.attachment != nil && !state.outside.isInPool(address) && state.attachment.Protected.Contains(address)
+}
+
 // CountGateways returns how many gateways the table has, and how many of them failed this host's last check.
 func (d *Datapath) CountGateways() (gatewayCount, failedCount int) {
 	return d.underlay.Monitor.CountGateways()

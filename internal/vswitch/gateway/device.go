@@ -98,7 +98,8 @@ func (d *device) announce(pools []netip.Prefix, routes []netlink.Route) error {
 	}
 	for pool := range isMissing {
 		route := netlink.Route{LinkIndex: d.index, Dst: netipx.PrefixIPNet(pool), Scope: netlink.SCOPE_LINK, Protocol: unix.RTPROT_STATIC}
-		if err := netlink.RouteReplace(&route); err != nil {
+		// This precedes another route of the prefix, such as that of the uplink's subnet. Replacing that one would lose it with the pool.
+		if err := netlink.RouteAddEcmp(&route); err != nil && !errors.Is(err, unix.EEXIST) {
 			return fmt.Errorf("route pool %s to device %q: %w", pool, DeviceName, err)
 		}
 	}

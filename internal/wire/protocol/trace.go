@@ -9,6 +9,12 @@ import (
 // ReasonGateway is the DropReason of a packet that the switch answers instead of forwarding it.
 const ReasonGateway = "gateway"
 
+// The reasons of a trace that no table decides. They equal the names of the data path's drop counters.
+const (
+	ReasonProtectedAddress = "protected_address"
+	ReasonUntranslatable   = "untranslatable"
+)
+
 // NewTraceRequest returns the request for a table's verdict on flow.
 func NewTraceRequest(flow *flowtable.Flow) *DiagnosticRequest {
 	return &DiagnosticRequest{Kind: DiagnosticKind_DIAGNOSTIC_KIND_TRACE, Flow: &Flow{
@@ -29,6 +35,8 @@ type Prober interface {
 	FindOwner(table *flowtable.Table, virtualIPID uint64) (portID uint64)
 	IsReachable(tunnelAddress netip.AddrPort) bool
 	ListUnreachablePeers() []netip.AddrPort
+	// IsProtected reports whether a gateway drops the packets of guests for address.
+	IsProtected(address netip.Addr) bool
 }
 
 // AnswerTraceRequest returns the verdict of table on the request's flow. prober may be nil.
@@ -54,6 +62,11 @@ func AnswerTraceRequest(table *flowtable.Table, request *DiagnosticRequest, prob
 	answer, host := NewDecision(&decision), decision.Destination.Bindings[0]
 	if prober != nil && decision.Drop == flowtable.DropNone && !flow.TunnelSource.IsValid() && host.TunnelAddress.IsValid() && host.HostID != table.HostID() {
 		answer.IsPeerUnreachable = !prober.IsReachable(host.TunnelAddress)
+	}
+	// In a query for a gateway's mapping, SourceIP is the outside address to which the port sends, if any.
+	isMappingQuery := flowtable.IsOutsideID(flow.SourcePortID) && !flow.TunnelSource.IsValid()
+	if prober != nil && isMappingQuery && decision.Drop == flowtable.DropNone && prober.IsProtected(flow.SourceIP) {
+		answer.DropReason = ReasonProtectedAddress
 	}
 	return &DiagnosticResponse{Id: request.Id, Version: table.Version(), Decision: answer}
 }

@@ -90,7 +90,7 @@ func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, r
 	}
 	switch {
 	case desired.Translation.NAT.IsSet():
-		traced.outside.isSenderFenced = desired.Source.Bindings[sourceIndex].Fenced
+		traced.outside.outbound, traced.outside.isSenderFenced = traced.flow, desired.Source.Bindings[sourceIndex].Fenced
 		c.completeOutsideTrace(ctx, actor, &traced.outside, &trace)
 	case !hasDestination:
 	case actor.TenantID != 0 && desired.Source.Bindings[sourceIndex].Fenced:

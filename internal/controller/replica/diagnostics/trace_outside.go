@@ -26,6 +26,8 @@ type outsidePath struct {
 	isDisabled, lacksBlock bool
 	// isSenderFenced is false for an inbound flow, because a fenced host still receives.
 	isSenderFenced bool
+	// outbound is zero for an inbound flow.
+	outbound flowtable.Flow
 }
 
 // readOutsidePath selects a virtual IP of port if address is its private or its public one.
@@ -51,11 +53,25 @@ func (p *outsidePath) getOutsideID() uint64 {
 	return flowtable.NewOutsideID(p.block.AllocationID, p.block.FirstPort != 0)
 }
 
+// isUntranslatable reports whether the flow has a protocol or an ICMP type that opens no connection through a shared address.
+func (p *outsidePath) isUntranslatable() bool {
+	switch client.FormatProtocol(p.outbound.Protocol) {
+	case "", client.ProtocolTCP, client.ProtocolUDP:
+		return false
+	case client.ProtocolICMP:
+		return p.block.FirstPort != 0 && p.outbound.ICMPType != flowtable.ICMPEchoRequest
+	default:
+		return p.block.FirstPort != 0
+	}
+}
+
 // completeOutsideTrace adds what the gateways do with a flow that the port's host translates.
 func (c *Client) completeOutsideTrace(ctx context.Context, actor intent.Actor, path *outsidePath, trace *client.Trace) {
 	trace.PublicAddress = path.block.Address.String()
 	switch desired := &trace.Desired; {
 	case desired.Verdict != client.VerdictDeliver:
+	case path.isUntranslatable():
+		desired.Verdict, desired.Reason = client.VerdictDrop, protocol.ReasonUntranslatable
 	case path.isDisabled:
 		desired.Verdict, desired.Reason = client.VerdictDrop, client.OutsideAddressDisabled
 	case len(path.gateways) == 0:
@@ -67,6 +83,7 @@ func (c *Client) completeOutsideTrace(ctx context.Context, actor intent.Actor, p
 	}
 	query := flowtable.Flow{
 		SourcePortID: path.getOutsideID(), DestinationPortID: path.portID, DestinationIP: path.block.Address, DestinationPort: path.block.FirstPort,
+		SourceIP: path.outbound.DestinationIP,
 	}
 	trace.Gateways = make([]client.TraceResult, len(path.gateways))
 	var queries sync.WaitGroup

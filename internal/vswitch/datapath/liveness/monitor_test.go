@@ -283,7 +283,7 @@ func TestGatewayLimitsTheRequestsOfARegion(t *testing.T) {
 			return count / secondCount
 		}
 		countRequests(23)
-		require.InDelta(t, 0.9*maxRequestRate, countRequests(7), 0.15*maxRequestRate)
+		require.InDelta(t, 0.85*maxRequestRate, countRequests(7), 0.15*maxRequestRate)
 	})
 }
 

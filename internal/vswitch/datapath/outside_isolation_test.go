@@ -2,8 +2,11 @@ package datapath
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/testutil"
@@ -75,4 +78,40 @@ func TestGuestCannotReachAPrivateNetworkOfTheGateway(t *testing.T) {
 		f.hosts[1].injectFrame(f.server, newGuestFlow(f.server, behindUplink).BuildUDP(7, 7, nil))
 		f.requireOutside(newOutsideFlow(ownAddress.Address, behindUplink).BuildUDP(7, 7, nil))
 	})
+}
+
+func TestDeletedPoolLeavesTheHostsOwnRouteOfItsPrefix(t *testing.T) {
+	runOutsideTest(t, func(f *outsideFixture) {
+		pool := flowtable.Pool{ID: 2, CIDR: netip.MustParsePrefix("192.0.2.0/24")}
+		datapathtest.RunScript(t, "ip address add 192.0.2.2/24 dev uplink")
+		f.putMappings(pool.Encode())
+		testutil.WaitUntil(t, "the pool's route takes precedence", func() bool {
+			return strings.Contains(datapathtest.RunScript(t, "ip route get 192.0.2.1"), "fabric-gateway")
+		})
+		pool.CIDR = netip.MustParsePrefix("198.18.0.0/24")
+		f.putMappings(pool.Encode())
+		testutil.WaitUntil(t, "the pool's route is deleted", func() bool {
+			return !strings.Contains(datapathtest.RunScript(t, "ip route show 192.0.2.0/24"), "fabric-gateway")
+		})
+		require.Contains(t, datapathtest.RunScript(t, "ip route show 192.0.2.0/24"), "dev uplink")
+	})
+}
+
+func TestOversizedPacketsOfOneTenantLeaveTheErrorsOfAnother(t *testing.T) {
+	f := &outsideFixture{fixture: newFixture(t, 1)}
+	f.gateway = f.hosts[2]
+	f.gateway.workers[0].timer.readClock = func() time.Duration { return time.Hour }
+	f.server.Outside.OneToOne, f.client.Outside.OneToOne = ownAddress, sharedAddress
+	for index, packetCount := range []int{maxErrorCount + 20, 1} {
+		mapping := newMapping([]flowtable.Port{f.server, f.client}[index])
+		mapping.TenantID = uint64(1 + index)
+		f.putMappings(mapping.Encode())
+		flow, errorCount := newOutsideFlow(remoteIP, mapping.Address), 0
+		flow.Flags = layers.IPv4DontFragment
+		for range packetCount {
+			f.gateway.injectFrame(flowtable.Port{ID: syntheticOutsideID}, flow.BuildUDP(7, 7, make([]byte, 1450)))
+			errorCount += len(f.collectDeliveries()[syntheticOutsideID])
+		}
+		require.Equal(t, min(packetCount, maxErrorCount), errorCount)
+	}
 }
