@@ -228,6 +228,22 @@ func TestQueuedSwitchWithoutAStreamIsToldRepeatedlyThatAllReplicasLag(t *testing
 	})
 }
 
+func TestStandbysWaitWhileManyHandshakesRun(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fixture) {
+		var permit *Permit
+		for range standbyHolderLimit {
+			permit = &Permit{scheduler: &f.acceptor.slots}
+			require.True(t, permit.tryAcquire())
+		}
+		f.startClients(1, &protocol.AdmissionRequest{HostId: 1, IsStandby: true})
+		f.startClients(1, &protocol.AdmissionRequest{HostId: 2})
+		require.Equal(t, []uint64{2}, f.listAdmitted())
+		permit.Release()
+		time.Sleep(deliveryTime)
+		require.Equal(t, []uint64{2, 1}, f.listAdmitted())
+	})
+}
+
 func TestOverloadedReplicaRefusesBeforeTheHandshakeAndTakesTheProof(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fixture) {
 		permit := f.holdOnlySlot()

@@ -218,7 +218,7 @@ func (h *handshakeConnection) waitForTurn() error {
 		waitingClass = classDeferred
 	}
 	err := c.setClass(waitingClass)
-	if err == nil && !c.slot.tryAcquire() {
+	if err == nil && (target == classStandby || !c.slot.tryAcquire()) {
 		err = h.waitForSlot()
 	}
 	if err == nil && c.isAbandoned() {

@@ -25,11 +25,16 @@ const (
 	priorityCount
 )
 
+// A standby gets a permit only while fewer than standbyHolderLimit are held. Its handshake would otherwise take the CPU time or the
+// link that a failover needs, long before all permits are held.
+const standbyHolderLimit = 24
+
 // A scheduler is a semaphore with priorities.
 type scheduler struct {
-	mutex     sync.Mutex
-	freeCount int // It is 0 while any queue has an element.
-	queues    [priorityCount]list.List
+	mutex sync.Mutex
+	// canGrant is false for each priority whose queue has an element.
+	freeCount, heldCount int
+	queues               [priorityCount]list.List
 }
 
 // A Permit is one connection's share of a scheduler. Only Release may be called concurrently with other methods.
@@ -42,17 +47,20 @@ type Permit struct {
 	granted chan struct{}
 }
 
-// tryAcquire reports whether the permit is held.
+func (s *scheduler) canGrant(priority Priority) bool {
+	return s.freeCount > 0 && (priority != PriorityStandby || s.heldCount < standbyHolderLimit)
+}
+
+// tryAcquire reports whether the permit is held. It is not for a standby.
 func (p *Permit) tryAcquire() bool {
 	p.scheduler.mutex.Lock()
 	defer p.scheduler.mutex.Unlock()
-	return p.takeFree()
+	return p.takeFree(PriorityStarted)
 }
 
-func (p *Permit) takeFree() bool {
-	if !p.isHeld && p.scheduler.freeCount > 0 {
-		p.scheduler.freeCount--
-		p.isHeld = true
+func (p *Permit) takeFree(priority Priority) bool {
+	if s := p.scheduler; !p.isHeld && s.canGrant(priority) {
+		s.freeCount, s.heldCount, p.isHeld = s.freeCount-1, s.heldCount+1, true
 	}
 	return p.isHeld
 }
@@ -61,7 +69,7 @@ func (p *Permit) takeFree() bool {
 func (p *Permit) request(priority Priority) <-chan struct{} {
 	p.scheduler.mutex.Lock()
 	defer p.scheduler.mutex.Unlock()
-	if p.takeFree() {
+	if p.takeFree(priority) {
 		return nil
 	}
 	p.queue, p.granted = &p.scheduler.queues[priority], make(chan struct{})
@@ -93,17 +101,16 @@ func (p *Permit) Release() {
 	if !p.isHeld {
 		return
 	}
-	p.isHeld = false
-	for priority := range s.queues {
+	s.freeCount, s.heldCount, p.isHeld = s.freeCount+1, s.heldCount-1, false
+	for priority := range priorityCount {
 		if first := s.queues[priority].Front(); first != nil {
-			next := first.Value.(*Permit)
-			close(next.granted)
-			next.leaveQueue()
-			next.isHeld = true
+			if next := first.Value.(*Permit); next.takeFree(priority) {
+				close(next.granted)
+				next.leaveQueue()
+			}
 			return
 		}
 	}
-	s.freeCount++
 }
 
 func (p *Permit) leaveQueue() {
