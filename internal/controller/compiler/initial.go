@@ -64,11 +64,11 @@ func (c *Compiler) startCompilation(segments []*initialSegment) {
 	}
 }
 
-// PlanCompilation returns a function that compiles what ListSegments would have to. That function needs no lock, so a host that
+// PlanCompilation returns a function that compiles what ListSegments would have to, or nil. That function needs no lock, so a host that
 // connects after a restart does not delay the applier.
 func (c *Compiler) PlanCompilation(hostID uint64) (compile func()) {
 	if c.initialWorkerCount.Load() == 0 {
-		return func() {}
+		return nil
 	}
 	c.WaitForBackgroundTask()
 	var uncompiled []*initialSegment
@@ -76,6 +76,9 @@ func (c *Compiler) PlanCompilation(hostID uint64) (compile func()) {
 		if initial := c.segments[networkID].initial; initial != nil && initial.entries.Load() == nil {
 			uncompiled = append(uncompiled, initial)
 		}
+	}
+	if len(uncompiled) == 0 {
+		return nil
 	}
 	return func() {
 		for _, initial := range uncompiled {

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"norvale.example/fabric/internal/controller/acceptor"
 	"norvale.example/fabric/internal/controller/enforcement"
@@ -121,6 +122,7 @@ type Reconciler struct {
 	acceptor         *acceptor.Acceptor
 	planner          *resync.Planner
 	resyncTransfers  resync.Budget
+	targetReaders    *semaphore.Weighted
 	chunkPermits     chan struct{}
 	isIsolated       atomic.Bool
 	isClusterLagging atomic.Bool
@@ -148,6 +150,7 @@ func New(config Config) *Reconciler {
 		startTime:       time.Now(),
 		planner:         resync.NewPlanner(),
 		resyncTransfers: resync.NewBudget(),
+		targetReaders:   semaphore.NewWeighted(maxTargetReaderCount),
 		chunkPermits:    newChunkPermits(),
 		store:           logStore{logs: updatelog.Store{}, loads: loadTable{}, backlog: backlog{sizes: map[uint64]int{}}},
 		standbys:        map[uint64]*session{},

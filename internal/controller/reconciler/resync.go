@@ -18,17 +18,13 @@ func sumDigests(segments []*flowtable.EntrySet) (sum flowtable.Digest) {
 	return sum
 }
 
-// acquirePermit lets a switch without a table go last.
-func (s *session) acquirePermit() error {
-	if s.helloVersion == 0 {
-		return s.accepted.Permit.Acquire(s.ctx, acceptor.PriorityEmpty)
-	}
-	return s.accepted.Permit.Acquire(s.ctx, acceptor.PriorityStarted)
-}
-
 // sendDifference sends the resync. logs end with target.Segments.
 func (s *session) sendDifference(hello *protocol.Hello, target Target, logs []*updatelog.Log) error {
-	if err := s.acquirePermit(); err != nil {
+	priority := acceptor.PriorityStarted
+	if hello.Version == 0 {
+		priority = acceptor.PriorityEmpty
+	}
+	if err := s.accepted.Permit.Acquire(s.ctx, priority); err != nil {
 		return err
 	}
 	defer s.accepted.Permit.Release()

@@ -19,14 +19,20 @@ type targetSource struct{ *Replica }
 func (s targetSource) CheckSupersession() error { return s.node.CheckSupersession() }
 
 func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) error) error {
-	s.mutex.RLock()
-	compileSegments := s.compiler.PlanCompilation(hostID)
-	s.mutex.RUnlock()
-	compileSegments()
-	return s.ReadHost(hostID, func(target reconciler.Target) error {
-		target.Segments = s.compiler.ListSegments(hostID)
-		return read(target)
-	})
+	for {
+		var compileSegments func()
+		err := s.ReadHost(hostID, func(target reconciler.Target) error {
+			if compileSegments = s.compiler.PlanCompilation(hostID); compileSegments != nil {
+				return nil
+			}
+			target.Segments = s.compiler.ListSegments(hostID)
+			return read(target)
+		})
+		if compileSegments == nil {
+			return err
+		}
+		compileSegments()
+	}
 }
 
 func (s targetSource) ReadHost(hostID uint64, read func(reconciler.Target) error) error {
