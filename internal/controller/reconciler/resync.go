@@ -35,6 +35,7 @@ func (s *session) sendDifference(hello *protocol.Hello, target Target, logs []*u
 	// Without an order, thousands of transfers would fill the kernel's buffers, advance in turns, and all end last.
 	s.lastChunkOffset.Store(math.MaxInt64) // The wait is no timeout of the switch.
 	s.endTransfer, err = s.reconciler.resyncTransfers.Reserve(s.ctx, sumSizes(plan.Updates), resyncStream{s})
+	s.accepted.Permit.Release() // The rest waits for the shard's mutex.
 	s.lastChunkOffset.Store(int64(time.Since(s.reconciler.startTime)))
 	if err != nil {
 		return err
