@@ -62,5 +62,14 @@ resyncs, audits and traces. With a separate lookup before each write, installing
 ## When to collect
 
 With 30,000 switches a replica still has 8 million objects, about half of them in connections, update logs and the pending index. Assists were 4 of the
-14 s that its collections took in 40 s. The runtime starts a collection just in time for its goal, and on a busy machine its workers lag. So a large heap now has a
-distant goal, and starts each collection itself after 768 MiB or 40% of growth. That also sets the RSS. The price is about 1.5 times as many collections.
+14 s that its collections took in 40 s. The guess was that the runtime starts too late, just in time for its goal. So a large heap now has a
+distant goal, and starts each collection itself after 768 MiB or 40% of growth.
+
+| `region`, 40 s, overloading 16 CPUs, one run each | Live heap, MiB | Mean RSS at the end, MiB | Assists in a collection, s | Between collections, s |
+| --- | --- | --- | --- | --- |
+| The runtime's start | 1,790 | 3,565 and rising | 1.0 to 1.4 | 11 |
+| The early start, and no cached small encodings | 1,640 | 3,198 | 0.5 to 0.8 | 8 |
+
+The guess was half right. By the runtime's source, each goroutine's first allocation in a collection owes at least 64 kB of marking, whatever the goal. A replica has 17,000
+goroutines, so that alone exceeds the background's credit. Only fewer goroutines that allocate would end the assists. The second run was slower, and had 13,910 resyncs
+where the first had 102. The builds differed in more than this, and the cause was not isolated.

@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// The runtime starts a collection so late that it ends at the goal, and goroutines that allocate must assist if it lags. With a large heap
-// on a busy machine that stalls them for a second. So a large heap has a distant goal, and starts each collection itself. That also
-// bounds its size more tightly. See journal/record-storage.md.
+// The runtime starts a collection so late that it ends at the goal, and goroutines that allocate must assist if it lags. So a large heap
+// has a distant goal, and starts each collection itself. That halves the assists, and bounds the heap more tightly than a low GOGC would
+// allow without them. See journal/record-storage.md.
 const (
 	largeHeapSize = 768 << 20
 	// The runtime's own trigger is at no less than 70% of distantGCPercent, and so follows the early one.
