@@ -73,3 +73,14 @@ distant goal, and starts each collection itself after 768 MiB or 40% of growth.
 The guess was half right. By the runtime's source, each goroutine's first allocation in a collection owes at least 64 kB of marking, whatever the goal. A replica has 17,000
 goroutines, so that alone exceeds the background's credit. Only fewer goroutines that allocate would end the assists. The second run was slower, and had 13,910 resyncs
 where the first had 102. The builds differed in more than this, and the cause was not isolated.
+
+## What stands in the way
+
+[Performance](../docs/performance.md#restart-and-snapshots) has the figures without switches.
+
+- **30,000 commits/s is missed, at 22,000 to 24,000.** The leader's state lock is held 90% of the time: 74% by the applier, and 15% by the estimates of incoming batches.
+  Moving those out of the lock should give about 28,000. The applier's profile is flat: 40% operations, 28% spans, history and hashes, 10% old and new values, 8% entries.
+- **3 GiB is missed under `region`, at 3.1 to 3.3.** The heap peaks at 2.5 GiB. The rest is fragmentation, stacks and the runtime's metadata. A restart or a join
+  adds the garbage of a load. Parsed client certificates take 50 MiB, and each further kind 56 bytes in every network and tenant.
+- **The p99 during a collection was 1.3 and 2.0 times that of other times** in those two runs, but the median was 6 and 10 times. Both overloaded their CPUs, so the ratio
+  of the p99s shows little. A mark takes two more cores for a second, and at least one of three replicas was marking for a third of the time.

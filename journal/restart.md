@@ -113,3 +113,6 @@ Compiling was 5 of 13 s of CPU time. The two objections to compiling on first us
 
 Storing the indexes' pages in the snapshot would make the load a real copy. It needs a new format, a validation of every page, and increments that are
 applied as writes. It was not built.
+
+In a restart of three replicas on 32 cores, with 101 increments, the load began after 0.2 s and took 2.6 s. The replica was current 0.2 s later. A join took 2.0 s to fetch the
+snapshot, 2.4 s to load it, and 1.2 s to catch up. Hosts, tenants and networks still load on one goroutine, for about 0.5 s.
