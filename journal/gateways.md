@@ -58,7 +58,10 @@ Inbound, 1,000 addresses on 50 hosts, on a busy machine, medians of five trials:
 | One source port for each worker and host | 364 |
 | Also reading for 1.5 ms instead of 0.5 ms before a flush (not kept) | 349 |
 
-Outbound packets of different flows cannot share a write to a TUN device. Not built:
+Outbound, testing the address first in the nftables rules, and omitting the chain for guests' frames on a host without guests, together lowered those chains from 11.5 to 5.2%.
+
+One worker's outbound rate was 1.65, 3.12 and 1.23 times that of Open vSwitch with Geneve in three runs. Ours stayed at 165 to 192 kpps, and that of Open vSwitch was 100, 59 and 156,
+for a reason that was not found. The target of 2 therefore counts as missed. Outbound packets of different flows cannot share a write to a TUN device. Not built:
 
 - A packet socket on the uplink would, by the profile, nearly double the rate. It needs `CAP_NET_RAW`, and repeats the kernel's routing, ARP, TTL and MTU handling.
 - A raw IP socket would gain about a quarter, and makes guests' packets look like the switch's own to the firewall.
@@ -69,7 +72,14 @@ Outbound packets of different flows cannot share a write to a TUN device. Not bu
 The first gateway served packets in order of arrival. One guest's flood of small packets then cost another tenant 1,377 of 2,000 probes, because a host forwards
 faster than a gateway's worker writes. With approximate fair dropping it lost none, at a p99 of 13 ms. An inbound flood's p99 fell from 8.6 to 3.6 ms.
 
-A first version acted on one window of 4 ms. It dropped allowed packets at 3,000 a second whenever the worker had been descheduled, in 4 of 8 lab runs on a busy machine. It now waits for five.
+A first version acted on one window of 4 ms. It dropped allowed packets at 3,000 a second whenever the worker had been descheduled, in 4 of 8 lab runs on a busy machine. It now waits for five, and the p99 during the outbound flood was then 40 ms.
 
 The worker's scheduler would be exact, and was not tried. It flushes after each port and copies waiting packets, and the GSO messages across tenants are half of the inbound rate.
 Dropping starts only with a second tenant, because a lone TCP stream is best served by the whole queue.
+
+## Where the next features go
+
+| Feature | Place |
+| --- | --- |
+| A load balancer's public address | A mapping with several targets, selected in `sendToTarget` as a virtual IP's owner is. On the host, `findNAT` and a `packet.Rewrite` with a port. |
+| IPv6 without NAT | An outside id without a rewrite. `flowtable.NAT`, the mapping cache and `GatewayMark` assume IPv4, and the TUN reader drops version 6. |
