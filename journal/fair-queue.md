@@ -30,6 +30,7 @@ The aim was one bucket and no flooding state. The code is not shorter: 940 lines
 | A virtual clock for each account (reasoned) | A debt that was priced during a flood outlasts it by up to 40 minutes. Draining it at the current rate is a shared bucket again. |
 | Flooding detected for each replica and bucket, with no total and no reports (49588711) | `noisy-tenants` had a p50 of 29 and 78 ms, and a replica grew by 294 and 744 MiB, against 6 ms and 194 MiB with the throttle. Every bucket was near its 20%, none above. A sender that rotated among the replicas had 342 peering changes accepted, against 4. |
 | Urgent requests with a bucket of their own on each replica (the same commit) | A sender that awaits each response stays below four attempts a second, and got 292 wide changes accepted, against 20. Their share is now charged by every replica. |
+| Urgent requests with that share alone | One tenant's batches overdrew it, and 8 of another flooding tenant's 12 revocations got 429 ([flooding-batches-refuse-revocations](bugs/flooding-batches-refuse-revocations.md)). Revocations and light tenants now fall back to a share on each replica. |
 | One mean cost for each account (reasoned) | A revocation after a bulk load would count as large. |
 
 Those runs lasted 30 s, on 16 CPUs beside other work.

@@ -17,8 +17,13 @@ const (
 	bucketFloodingLarge
 	// bucketUrgent has priority within the share of bucketFloodingSmall.
 	bucketUrgent
+	// bucketReserved replaces bucketUrgent while that share is overdrawn, as after a batch. Its own share counts only the urgent
+	// requests that this replica has admitted.
+	bucketReserved
 	bucketKindCount
 )
+
+func (k bucketKind) isUrgent() bool { return k == bucketUrgent || k == bucketReserved }
 
 const (
 	// bucketSlowdown is the inverse of the share of a core that one bucket admits.
@@ -37,7 +42,7 @@ const (
 	tenantBurst   = 50 * time.Millisecond
 	operatorBurst = 500 * time.Millisecond
 
-	// urgentOverdraft exceeds the pauses that the other small requests of flooding tenants cause.
+	// urgentOverdraft exceeds the pause that one small request of a flooding tenant causes.
 	urgentOverdraft = time.Second
 
 	// The longest pauses of a bucket. maxTenantPause is enough for the changes that waited for one request to reach their switches.

@@ -80,7 +80,7 @@ type Ticket struct {
 	startTag  time.Duration
 	sequence  uint64
 	queueTime instant
-	// isUrgent means that the request may use bucketUrgent.
+	// isUrgent means that the request may use an urgent bucket.
 	isUrgent bool
 	state    ticketState
 	// decided is closed when a ticket that had to wait is admitted or refused.
@@ -123,7 +123,7 @@ func (t *Ticket) Release() {
 	defer q.mutex.Unlock()
 	if b := t.bucket; b != nil {
 		b.activeCost -= t.cost
-		if b.kind == bucketUrgent {
+		if b.kind.isUrgent() {
 			t.owner.paced.activeUrgentCount--
 		}
 		// Its charge may have gone to another bucket: a batch is charged in small parts, and a tenant may begin to flood meanwhile.
@@ -220,6 +220,15 @@ func (t *Ticket) countUrgentAttempt(now instant) bool {
 	return now >= owner.urgentStartTime && (request.IsRevocation || owner.urgentAttempts.getDelay(now) <= rateWindow)
 }
 
+// selectUrgentBucket denies bucketReserved to the other changes of a heavy account, which could use that share on every replica.
+func (q *FairQueue) selectUrgentBucket(t *Ticket, now instant) *bucket {
+	owner, urgent, reserved := t.owner.paced, q.getBucket(t.request.AccountKey, bucketUrgent), q.getBucket(t.request.AccountKey, bucketReserved)
+	if (t.request.IsRevocation || !owner.isHeavy(now)) && urgent.getDelay(owner, now) > max(reserved.getDelay(owner, now), 0) {
+		return reserved
+	}
+	return urgent
+}
+
 // placeTicket admits a ticket, refuses it, or adds it to the queue of its bucket.
 func (q *FairQueue) placeTicket(t *Ticket, now instant) {
 	request, owner := &t.request, t.owner
@@ -233,7 +242,7 @@ func (q *FairQueue) placeTicket(t *Ticket, now instant) {
 	paced, b := owner.getPaced(), q.getBucket(request.AccountKey, selectBucketKind(t.cost, isFlooding))
 	isOpen := func() bool { return b.waiting.Len() == 0 && b.getDelay(paced, now) <= 0 && b.hasWindow(t.cost) }
 	if t.isUrgent && !isOpen() {
-		b, t.cost = q.getBucket(request.AccountKey, bucketUrgent), min(t.cost, minStallCost)
+		b, t.cost = q.selectUrgentBucket(t, now), min(t.cost, minStallCost)
 	}
 	if !isOpen() && q.detectFlooding(t, b, isFlooding, now) {
 		q.placeTicket(t, now)
@@ -305,9 +314,10 @@ func (q *FairQueue) dispatchTickets(b *bucket, now instant) {
 		b.virtualTime, b.activeCost = max(b.virtualTime, t.startTag), b.activeCost+t.cost
 		paced := t.owner.paced
 		paced.waits.addDelay((now-t.queueTime)*waitSlowdown, 0, 2*rateWindow, now)
-		if b.kind == bucketUrgent { // Its charge goes to the tag of another bucket.
+		if b.kind.isUrgent() { // Its charge goes to the tag and the share of another bucket.
 			paced.activeUrgentCount++
 			paced.finishTags[b.kind] += t.cost
+			q.getBucket(t.request.AccountKey, bucketReserved).consumeShare(t.cost, q.flooding.count(now), now)
 		}
 		t.decide(ticketAdmitted)
 	}

@@ -359,23 +359,51 @@ func TestTenantsThatStartAtOnceGetOnlyTheShareOfOneBucket(t *testing.T) {
 }
 
 func TestLargeWritesDoNotFollowAStallAtOnce(t *testing.T) {
+	const cost = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		request  Request
+		expected time.Duration
+	}{
+		"same tenant":     {Request{AccountKey: AccountKey{Tenant: "first"}, Estimate: MaxEstimate}, maxTenantPause},
+		"idle tenant":     {Request{AccountKey: AccountKey{Tenant: "idle"}, Estimate: MaxEstimate}, maxTenantPause},
+		"flooding tenant": {Request{AccountKey: AccountKey{Tenant: "flooding"}, Estimate: MaxEstimate}, maxTenantPause},
+		"revocation":      {Request{AccountKey: AccountKey{Tenant: "first"}, Estimate: usualCost}, 0},
+		"operator":        {Request{AccountKey: AccountKey{Tenant: "first", Origin: OriginAdministrator}, Estimate: MaxEstimate}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSimulation()
+			s.MarkFlooding("flooding")
+			s.runQuietTenant(t, time.Millisecond)
+			latency, err := s.runRequest("first", cost, cost)
+			require.NoError(t, err)
+			require.Equal(t, cost, latency)
+			startTime := time.Now()
+			_, err = s.Acquire(t.Context(), test.request)
+			require.NoError(t, err)
+			require.Equal(t, test.expected, time.Since(startTime), name)
+			require.False(t, s.IsFlooding("first"), name)
+		})
+	}
+}
+
+func TestPausesDoNotHideAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const cost = 100 * time.Millisecond
+		const cost = 50 * time.Millisecond
 		s := newSimulation()
-		s.runQuietTenant(t, time.Millisecond)
-		for tenant, expected := range []time.Duration{cost, maxTenantPause + cost} {
-			latency, err := s.runRequest(fmt.Sprint(tenant), cost, cost)
-			require.NoError(t, err)
-			require.Equal(t, expected, latency)
+		for range 8 {
+			s.runQuietTenant(t, time.Millisecond)
+			_, _ = s.runRequest("heavy", cost, cost)
 		}
-		for _, request := range []Request{
-			{AccountKey: AccountKey{Tenant: "1"}, Estimate: usualCost, MustNotWait: true},
-			{AccountKey: AccountKey{Tenant: "1", Origin: OriginAdministrator}, Estimate: cost, MustNotWait: true},
-		} {
-			_, err := s.Acquire(t.Context(), request)
-			require.NoError(t, err)
-		}
+		require.True(t, s.IsFlooding("heavy"))
 	})
+}
+
+func TestTenantCannotOccupyTheBucketOfOperators(t *testing.T) {
+	var fairQueue FairQueue
+	for _, origin := range []Origin{OriginTenant, OriginAdministrator} {
+		_, err := fairQueue.Acquire(t.Context(), Request{AccountKey: AccountKey{Tenant: "acme", Origin: origin}, Estimate: time.Second, MustNotWait: true})
+		require.NoError(t, err)
+	}
 }
 
 func TestAccountsShareABucketByCostAndNotByRequests(t *testing.T) {
@@ -442,14 +470,20 @@ func TestUrgentRequestsPassAClosedBucketWithinAShare(t *testing.T) {
 		tenantCount, rate  int
 		applierCost        time.Duration
 		minCount, maxCount int
-		isRevocation       bool
+		// Without isOverdrawn, only the bucket of large requests is closed.
+		isRevocation, isOverdrawn bool
 	}{
-		"few requests":                {1, 3, usualCost, 24, 24, false},
-		"flood":                       {1, 8, usualCost, 0, 16, false},
-		"unforeseen stalls":           {1, 3, 2 * minStallCost, 1, 1, false},
-		"many tenants":                {100, 3, usualCost, 12, 23, false},
-		"retried revocations":         {1, 50, usualCost, 24, 185, true},
-		"revocations of many tenants": {100, 50, usualCost, 18, 23, true},
+		"few requests":                           {1, 3, usualCost, 24, 24, false, false},
+		"flood":                                  {1, 8, usualCost, 0, 15, false, false},
+		"unforeseen stalls":                      {1, 3, 2 * minStallCost, 1, 1, false, false},
+		"many tenants":                           {100, 3, usualCost, 18, 23, false, false},
+		"retried revocations":                    {1, 50, usualCost, 24, 185, true, false},
+		"revocations of many tenants":            {100, 50, usualCost, 18, 23, true, false},
+		"overdrawn, few revocations":             {1, 3, usualCost, 24, 24, true, true},
+		"overdrawn, flood":                       {1, 8, usualCost, 0, 13, false, true},
+		"overdrawn, unforeseen stalls":           {1, 3, 2 * minStallCost, 1, 1, true, true},
+		"overdrawn, retried revocations":         {1, 50, usualCost, 24, 185, true, true},
+		"overdrawn, revocations of many tenants": {100, 50, usualCost, 18, 23, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -462,7 +496,9 @@ func TestUrgentRequestsPassAClosedBucketWithinAShare(t *testing.T) {
 						fairQueue.AddCharge(Charge{AccountKey: keys[index], Cost: wideCost})
 					}
 				}
-				*fairQueue.getBucket(keys[0], bucketFloodingSmall).share = 0 // Only the bucket of large requests stays closed.
+				if !test.isOverdrawn {
+					*fairQueue.getBucket(keys[0], bucketFloodingSmall).share = 0
+				}
 				admittedCount := 0
 				for range test.rate * int(duration.Seconds()) {
 					for _, key := range keys {
@@ -471,15 +507,68 @@ func TestUrgentRequestsPassAClosedBucketWithinAShare(t *testing.T) {
 							admittedCount++
 							fairQueue.AddCharge(Charge{AccountKey: key, Cost: test.applierCost + wideCost, ApplierCost: test.applierCost})
 							ticket.Release()
+						} else {
+							fairQueue.MarkFlooding(key.Tenant) // As the API does for each 429.
 						}
 					}
 					time.Sleep(time.Second / time.Duration(test.rate))
 				}
 				require.GreaterOrEqual(t, admittedCount, test.minCount)
 				require.LessOrEqual(t, admittedCount, test.maxCount)
+				time.Sleep(floodingPeriod - duration + time.Second)
+				require.Equal(t, test.minCount != test.rate*int(duration.Seconds()), fairQueue.IsFlooding(keys[len(keys)-1].Tenant))
 			})
 		})
 	}
+}
+
+// runFloodingBatch sends 500 small transactions of a flooding tenant, which cost a millisecond each.
+func (s *simulation) runFloodingBatch(tenant string) {
+	const length = 500
+	s.MarkFlooding(tenant)
+	request := Request{AccountKey: AccountKey{Tenant: tenant}, Estimate: length * usualCost, MustNotWait: true}
+	if ticket, err := s.Acquire(context.Background(), request); err == nil {
+		for range length {
+			s.AddCharge(Charge{AccountKey: request.AccountKey, Cost: time.Millisecond})
+		}
+		ticket.Release()
+	}
+}
+
+func TestBatchesOfAFloodingTenantDelayNoUrgentRequest(t *testing.T) {
+	for _, request := range []Request{
+		{AccountKey: AccountKey{Tenant: "heavy"}, IsRevocation: true},
+		{AccountKey: AccountKey{Tenant: "other"}, IsRevocation: true},
+		{AccountKey: AccountKey{Tenant: "other"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSimulation()
+			request.Estimate, request.IsEstimateReliable, request.MustNotWait = usualCost, true, true
+			for range 20 {
+				s.MarkFlooding("other")
+				s.runFloodingBatch("heavy")
+				ticket, err := s.Acquire(t.Context(), request)
+				require.NoError(t, err, "%+v", request)
+				s.AddCharge(Charge{AccountKey: request.AccountKey, Cost: usualCost})
+				ticket.Release()
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
+func TestBatchesOfFloodingTenantsStayWithinTheirShare(t *testing.T) {
+	const duration = time.Minute
+	var totalCost time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation()
+		for range duration / time.Second {
+			s.runFloodingBatch("heavy")
+			time.Sleep(time.Second)
+		}
+		totalCost = s.GetTotalCost(ClassWrite)
+	})
+	testutil.ExpectKnownBug(t, "flooding-batches-exceed-share", totalCost <= duration/bucketSlowdown+time.Second)
 }
 
 func TestNoticesArePacedWithoutMakingTheirTargetFlood(t *testing.T) {
@@ -499,7 +588,7 @@ func TestNoticesArePacedWithoutMakingTheirTargetFlood(t *testing.T) {
 			require.False(t, fairQueue.IsFlooding("acme"))
 		}
 		require.Greater(t, watchDelay, 4*time.Second, "notices must not exceed the share of a bucket")
-		for range 15 { // The account becomes heavy, and the share of its bucket is unused.
+		for range (rateWindow/lightSlowdown + tenantBurst/bucketSlowdown) / time.Millisecond { // The light share, and the whole burst of its bucket.
 			require.Zero(t, measureWait(OriginTenant))
 		}
 	})

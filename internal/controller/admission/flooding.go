@@ -83,7 +83,7 @@ func (q *FairQueue) IsFlooding(tenant string) bool {
 // waits show that it floods. Ordinary requests do not count, so a tenant that returns below its rate limits recovers.
 func (q *FairQueue) detectFlooding(t *Ticket, b *bucket, isFlooding bool, now instant) (hasBegun bool) {
 	owner := t.owner.paced
-	if t.request.Origin != OriginTenant || t.cost <= freeCost || b.kind == bucketUrgent {
+	if t.request.Origin != OriginTenant || t.cost <= freeCost || b.kind.isUrgent() {
 		return false
 	}
 	isRepeated := owner.pendingCosts[b.kind] > 0 || owner.isHeavy(now)
