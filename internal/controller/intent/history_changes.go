@@ -23,7 +23,7 @@ type VersionRead struct {
 	actor   Actor
 	version uint64
 	filter  historyFilter
-	tail    history.Tail
+	tail    *history.Tail
 
 	entry  apitypes.HistoryEntry
 	values *storedpb.HistoryEntry
@@ -43,13 +43,8 @@ func (s *State) NewVersionRead(actor Actor, version uint64, tenant string) (*Ver
 	if rejection = cmp.Or(rejection, s.checkVersionExists(version)); rejection != nil {
 		return nil, rejection
 	}
-	read := &VersionRead{actor: actor, version: version, filter: filter, names: map[uint64]string{}}
-	if read.tail.Values = s.valueHistory.CopyAfter(version - 1); filter.selectsAll() {
-		read.tail.Operations = s.history.CopyAfter(version - 1)
-	} else {
-		read.tail.Operations = s.history.CopyForTenant(filter.tenantID)
-	}
-	return read, nil
+	tail := s.CaptureTenantHistoryTail(version-1, filter.tenantID)
+	return &VersionRead{actor: actor, version: version, filter: filter, tail: tail, names: map[uint64]string{}}, nil
 }
 
 // Load reads the stored entry and values. For a tenant, a version outside its retained history does not exist. stored may be nil.

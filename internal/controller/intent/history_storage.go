@@ -71,6 +71,14 @@ func (s *State) CaptureHistoryTail(after uint64) *history.Tail {
 	return &history.Tail{Operations: s.history.CopyAfter(after), Values: s.valueHistory.CopyAfter(after)}
 }
 
+// CaptureTenantHistoryTail is CaptureHistoryTail for reads with tenantID, which is 0 for those of all tenants.
+func (s *State) CaptureTenantHistoryTail(after, tenantID uint64) *history.Tail {
+	if tenantID == 0 {
+		return s.CaptureHistoryTail(after)
+	}
+	return &history.Tail{Operations: s.history.CopyForTenant(tenantID), Values: s.valueHistory.CopyAfter(after)}
+}
+
 // DiscardHistoryThrough frees the entries and values up to version. It needs exclusive access, and does nothing below Level4.
 func (s *State) DiscardHistoryThrough(version uint64) {
 	if s.HasLevel(Level4) {
@@ -92,7 +100,8 @@ func (s *State) findScopeRecord(version, tenantID uint64, stored StoredEntries) 
 // GetLastEvictedScopeVersion returns the version up to which ResolveVersionScope and CheckVersionAccess need StoredEntries.
 func (s *State) GetLastEvictedScopeVersion() uint64 { return s.scopeHistory.GetDiscardedVersion() }
 
-// LoadStoredEntries returns the retained entries of versions. If tenantID is not 0, they may lack the parts of other tenants.
+// LoadStoredEntries returns the retained entries of versions. tail is from CaptureTenantHistoryTail with the same tenantID. If that is
+// not 0, the entries may lack the parts of other tenants.
 func LoadStoredEntries(tail *history.Tail, stored history.Stored, versions []uint64, tenantID uint64) StoredEntries {
 	entries, view := StoredEntries{}, history.NewView(&tail.Operations, stored)
 	for _, version := range versions {

@@ -93,7 +93,7 @@ func (r *Replica) LoadStoredEntries(actor intent.Actor, versions []uint64) (entr
 	}
 	versions = slices.DeleteFunc(slices.Clone(versions), isInMemory)
 	err = r.ReadHistory(func(state *intent.State) (func(history.Stored) error, error) {
-		tail := state.CaptureHistoryTail(slices.Min(versions) - 1)
+		tail := state.CaptureTenantHistoryTail(slices.Min(versions)-1, actor.TenantID)
 		return func(stored history.Stored) error {
 			entries = intent.LoadStoredEntries(tail, stored, versions, actor.TenantID)
 			return nil

@@ -281,13 +281,16 @@ func testPendingListHasEveryVersionBeforeTheHistoryWindow(t *testing.T) {
 }
 
 func TestTenantKeepsTheEnforcementOfAVersionWhoseScopeHasLeftMemory(t *testing.T) {
-	testutil.Simulate(t, testTenantKeepsTheEnforcementOfAVersionWhoseScopeHasLeftMemory)
+	for _, level := range []int{intent.Level3, intent.Level4} {
+		testutil.SimulateSubtest(t, fmt.Sprint("level ", level), func(t *testing.T) {
+			testTenantKeepsTheEnforcementOfAVersionWhoseScopeHasLeftMemory(t, level)
+		})
+	}
 }
 
-func testTenantKeepsTheEnforcementOfAVersionWhoseScopeHasLeftMemory(t *testing.T) {
-	f := startPendingFixture(t, nil, map[uint64]uint64{})
+func testTenantKeepsTheEnforcementOfAVersionWhoseScopeHasLeftMemory(t *testing.T, level int) {
+	f := startPendingFixture(t, buildStateAtLevel(t, level, listTopology()), map[uint64]uint64{})
 	replica := f.replicas[0]
-	f.commit(listTopology()...)
 	version := f.commit(newAllowRule("red", "old"))
 	f.commit(newAllowRule("red", "latest"))
 	actor := intent.Actor{Role: client.RoleTenant, TenantName: "red"}
@@ -307,6 +310,10 @@ func testTenantKeepsTheEnforcementOfAVersionWhoseScopeHasLeftMemory(t *testing.T
 	expected := readAnswers()
 	require.Nil(t, expected[2])
 	f.advanceWindowTo(version)
+	if level == intent.Level3 { // The archive stays in memory until the first change after it has been stored.
+		f.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level4})
+	}
+	require.Equal(t, expected, readAnswers())
 	time.Sleep(time.Second)
 	f.commit(newAllowRule("blue", "last")) // It frees the versions that are on disk.
 	require.Equal(t, expected, readAnswers())
