@@ -57,3 +57,5 @@ They last 10 s, not the row's 120 s, so the goal of ten full runs is **not shown
 | 314 | 0.2 | 3.6 | 30 | 70 | 133 |
 
 On 16 CPUs beside other work, the throttle failed with 373 ms, and an earlier build of the fair queues with 416 and 1,002 ms.
+A build close to 70036acd also **failed** there, in two runs of 20 s: seed 311 with 581 ms, and seed 312 with 2,340 ms and 26 refused attempts, while the
+machine's load average rose from 23 to 155. Whether the fair queues do worse than the throttle when CPUs are short is open: the runs were not alternated.

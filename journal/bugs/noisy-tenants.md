@@ -103,7 +103,7 @@ Twenty tenants that start expensive requests at once delay another tenant's chan
 
   d63a3d7 passed with seed 311: 210 ms at 7.4% steal.
 
-  [Fair queues](../fair-queue.md) have since replaced the lanes. Four runs of 10 s passed with 70 to 231 ms. No full run has been made with them.
+  [Fair queues](../fair-queue.md) have since replaced the lanes. Four runs of 10 s on 32 idle cores passed with 70 to 231 ms, and those on 16 shared CPUs failed. No full run has been made with them.
 - **Cost:** a large write with a tenant's token can wait 250 ms longer for each expensive write before it. A tenant's body of 4 MiB waits about 0.1 s, and longer behind
   other tenants' large bodies. A replica collects up to twice as often while its live heap grows. While other tenants write, a tenant's expensive change to a wide network
   reaches its switches at a quarter of the rate, or later still while other deltas wait: up to 750 ms later by design, which was not measured. Operators' changes are unaffected.
