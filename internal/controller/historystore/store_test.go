@@ -257,6 +257,29 @@ func TestFloodLeavesHistoryOfOtherTenantsUnchanged(t *testing.T) {
 	})
 }
 
+func TestValuesOfAPeeringRequestDoNotDependOnItsTarget(t *testing.T) {
+	runWithReplica(t, smallRetention, func(c *testCluster, a *testReplica) {
+		c.createTenant("globex")
+		c.createTenant("busy")
+		var versions []uint64
+		for _, target := range []string{"absent/web", "globex/web"} {
+			versions = append(versions, c.applyOperations(apitypes.Operation{Type: apitypes.OperationPeeringRequest, Tenant: "acme", A: "acme/web", B: target}))
+		}
+		require.NotZero(c.t, c.applyOperations(apitypes.Operation{Type: apitypes.OperationTenantDelete, Tenant: "globex"}))
+		for range 40 { // The archive drops the notice with its deleted tenant.
+			c.createPorts("busy", 30)
+			c.waitForStores(writeInterval)
+		}
+		_, err := a.listHistory(intent.HistoryQuery{After: versions[1]})
+		require.True(c.t, isGone(err), "error %v", err)
+		for _, version := range versions {
+			actual, err := a.readVersion(version, "acme")
+			require.NoError(c.t, err)
+			require.Len(c.t, actual.Changes, 1)
+		}
+	})
+}
+
 func TestBackupHasTheStoredHistory(t *testing.T) {
 	runWithReplica(t, DefaultRetention, func(c *testCluster, a *testReplica) {
 		c.createPorts("acme", 3)

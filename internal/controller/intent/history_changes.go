@@ -73,7 +73,7 @@ func (r *VersionRead) Load(stored history.Stored) error {
 	if len(fragments) > 0 {
 		r.StoredSize, r.values = history.JoinEntries(fragments).StoredSize, history.JoinValues(fragments)
 	}
-	if r.values == nil || (needsPeerings || r.filter.selectsAll()) && len(fragments) != int(fragments[0].FragmentCount) {
+	if r.values == nil || (needsPeerings || r.filter.selectsAll()) && !history.HasAllValues(fragments) {
 		return syntax.NewError(CodeGone, "", "the values of version %d have expired", r.version)
 	}
 	for _, name := range r.values.Names {

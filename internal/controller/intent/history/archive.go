@@ -25,6 +25,8 @@ func GetTenantOwner(tenantID uint64) uint64 { return tenantID << 1 }
 // GetRequestOwner returns the owner of the peering requests that a tenant receives, which must not displace its own fragments.
 func GetRequestOwner(tenantID uint64) uint64 { return tenantID<<1 | 1 }
 
+func isRequestOwner(owner uint64) bool { return owner&1 != 0 }
+
 // GetOwnerTenantID is the inverse of GetTenantOwner and GetRequestOwner.
 func GetOwnerTenantID(owner uint64) uint64 { return owner >> 1 }
 

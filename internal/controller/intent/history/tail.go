@@ -124,10 +124,11 @@ func (t *Tail) appendFragments(fragments []*storedpb.StoredFragment, operations 
 		valuesByOwner = splitValues(t.Values.DecodeRecord(values))
 	}
 	owners := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(entries)), maps.Keys(valuesByOwner)))))
+	fragmentCount := max(len(slices.DeleteFunc(slices.Clone(owners), isRequestOwner)), 1)
 	for _, owner := range owners {
 		fragments = append(fragments, &storedpb.StoredFragment{
 			Version: version, Owner: owner, Entry: entries[owner], Values: valuesByOwner[owner],
-			FragmentCount: uint32(len(owners)), LacksValues: !hasValues,
+			FragmentCount: uint32(fragmentCount), LacksValues: !hasValues,
 		})
 	}
 	return fragments

@@ -156,6 +156,18 @@ func JoinEntries(fragments []*storedpb.StoredFragment) Record {
 	return joined
 }
 
+// HasAllValues reports whether the fragments of one version, without markers, include each that may have values. Notices of peering
+// requests have none, and their expiry must not tell the requester that its target existed.
+func HasAllValues(fragments []*storedpb.StoredFragment) bool {
+	missingCount := fragments[0].FragmentCount
+	for _, fragment := range fragments {
+		if !isRequestOwner(fragment.Owner) {
+			missingCount--
+		}
+	}
+	return missingCount == 0
+}
+
 // JoinValues returns the changes in the fragments of one version, or nil if any are missing or malformed.
 func JoinValues(fragments []*storedpb.StoredFragment) *storedpb.HistoryEntry {
 	values := new(storedpb.HistoryEntry)

@@ -639,7 +639,7 @@ type StoredFragment struct {
 	Entry []byte `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	// A HistoryEntry with the owner's changes. It may be empty.
 	Values []byte `protobuf:"bytes,4,opt,name=values,proto3" json:"values,omitempty"`
-	// The number of fragments of the version. 0 marks the owner's last evicted fragment, which has no content.
+	// The number of fragments of the version, without those of received requests. 0 marks the owner's last evicted fragment, which has no content.
 	FragmentCount uint32 `protobuf:"varint,5,opt,name=fragment_count,json=fragmentCount,proto3" json:"fragment_count,omitempty"`
 	// The values of the version had expired before it was stored.
 	LacksValues   bool `protobuf:"varint,6,opt,name=lacks_values,json=lacksValues,proto3" json:"lacks_values,omitempty"`
