@@ -84,3 +84,7 @@ where the first had 102. The builds differed in more than this, and the cause wa
   adds the garbage of a load. Parsed client certificates take 50 MiB, and each further kind 56 bytes in every network and tenant.
 - **The p99 during a collection was 1.3 and 2.0 times that of other times** in those two runs, but the median was 6 and 10 times. Both overloaded their CPUs, so the ratio
   of the p99s shows little. A mark takes two more cores for a second, and at least one of three replicas was marking for a third of the time.
+- **`reference --scale 10 --change-rate 5000` has a p99 of 556 ms, where the target is 50.** That was one run of 30 s on 16 CPUs without steal, with 50 real switches, no violation, and
+  a sixth of its 1,000,000 offered packets/s. The p50 / p99 was 147 / 595 ms during a collection, 412 / 616 during a snapshot, and 19 / 315 otherwise: 1.9 and 2.0 times.
+  Why a snapshot slows the median that much was not examined. The command is
+  `SCALE=10 scripts/benchmark-enforcement bin out 31 reference+30s+rate=5000+real=50`.
