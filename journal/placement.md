@@ -37,3 +37,30 @@ moved within a minute, and that followed the next one during another fault. A sw
 The next run had 2 of them in 20,004 resyncs. One switch had not followed the redirect right after its Hello, and was asked again a minute later, during a fault.
 The other returned to its relay 5 s after the rest, in place of one that had declined. So a voter repeats such a first redirect after 5 s, and returns end at a
 deficit of a 128th.
+
+## Repeated faults
+
+Silent faults 4.9 s apart [piled the switches onto one replica](standby-connections.md#the-remaining-failovers-of-13-s), so that each failover moved up to three times as many.
+The first guess was the switch's limit of one redirect a minute. But a failover resets that limit. A trace of the planners in virtual time showed two other causes:
+
+| Cause | Change |
+| --- | --- |
+| A replica lags for half a second after its outage. That lag came within 5 s of the previous fault's returns, so it counted as their effect, and the next returns waited 3 s, and then 6 s. | A lag in the 2 s after a silence of 0.8 s stops redirects only while it lasts. |
+| A Hello names only the latest failed replica. When a second fault preceded the returns, the first replica lost its displaced switches, and got no others for a minute after each of its faults. | Displaced switches go to whichever depleted replica has the fewest. |
+
+With 180 switches and 12 faults in virtual time, the busiest of three replicas had at most this many when a fault began. Its share is 60.
+
+| Outage, every 4.9 s | Before | After |
+| --- | --- | --- |
+| 1 s | 142 | 64 |
+| 2.5 s | 180 | 64 |
+| 3.6 s | Not run | 63 |
+| 4.5 s | Not run | 139: the replica is current only when the next fault begins. The counts are equal again after the first longer gap. |
+
+Without the first change `TestFrequentOutagesLeaveTheSwitchesEvenlySpread` fails. `TestOutageBeforeTheReturnsOfAnotherLeavesNoReplicaDepleted` passes with only the second.
+
+The cost: a replica that its returning switches silence for 0.8 s, and that catches up within 2 s, looks like one with repeated faults. It gets them back every
+3 s or more, without a growing wait. A replica that lags while it still reports, or for longer, raises the wait as before.
+
+Not changed: an outage ends the standbys to that replica, and they reopen to the others. The next failover can therefore move all of a replica's switches to one
+survivor. Spreading the standbys again would cost a handshake for a third of all switches after each fault.

@@ -86,3 +86,4 @@ At 2,000 real switches and 1,500 changes/s on a quiet VM, three runs had 14 faul
 **The target of 450 ms is missed in 12 of the 28 faults without steal,** although none took 1.3 s, and each of the first four of a run met it. A switch accepts one redirect a minute,
 so later faults found up to all switches on one replica: about 1,500 moved per fault instead of 667. Detection takes 250 to 290 ms, and a replica spends 135 µs on a resync.
 The rest is presumably the switches' own CPU time on the one machine.
+The imbalance was real, but that cause was a wrong guess: see [repeated faults](placement.md#repeated-faults).

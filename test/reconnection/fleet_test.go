@@ -90,6 +90,10 @@ func startFleet(t *testing.T) *fleet { return startFleetWithRelays(t, 0) }
 
 // startFleetWithRelays configures the switches with the voters' addresses only.
 func startFleetWithRelays(t *testing.T, relayCount int) *fleet {
+	return startFleetWithSize(t, hostCount, relayCount)
+}
+
+func startFleetWithSize(t *testing.T, hostCount, relayCount int) *fleet {
 	f := &fleet{Cluster: controllertest.StartCluster(t, 3), t: t}
 	for index := range relayCount {
 		f.AddRelay(fmt.Sprint("relay-", index))
@@ -151,7 +155,7 @@ func (f *fleet) countHostsWith(version uint64) (count int) {
 func (f *fleet) requireVersionWithin(version uint64, bound time.Duration) {
 	f.t.Helper()
 	startTime := time.Now()
-	testutil.WaitUntil(f.t, "every switch has the version", func() bool { return f.countHostsWith(version) == hostCount })
+	testutil.WaitUntil(f.t, "every switch has the version", func() bool { return f.countHostsWith(version) == len(f.hosts) })
 	require.Less(f.t, time.Since(startTime), bound)
 }
 
@@ -161,14 +165,20 @@ func (f *fleet) requireBalance() { f.requireServers(f.Replicas...) }
 // requireServers fails unless servers have all switches, and each at least a fifth of them.
 func (f *fleet) requireServers(servers ...*controllertest.Replica) {
 	f.t.Helper()
+	counts := f.countHostsByReplica()
+	require.Len(f.t, counts, len(servers), "%v", counts)
+	for _, replica := range servers {
+		require.GreaterOrEqual(f.t, counts[getSwitchAddress(replica)], len(f.hosts)/5, "%v", counts)
+	}
+}
+
+// countHostsByReplica has the switch addresses of the replicas as its keys.
+func (f *fleet) countHostsByReplica() map[string]int {
 	counts := map[string]int{}
 	for _, h := range f.hosts {
 		h.update(func() { counts[h.replicaAddress]++ })
 	}
-	require.Len(f.t, counts, len(servers), "%v", counts)
-	for _, replica := range servers {
-		require.GreaterOrEqual(f.t, counts[getSwitchAddress(replica)], hostCount/5, "%v", counts)
-	}
+	return counts
 }
 
 // takeWork returns the work of each host since the previous call.

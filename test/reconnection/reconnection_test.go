@@ -83,15 +83,17 @@ var replicaFaults = map[string]func(*testing.T, *controllertest.Replica){
 	},
 }
 
+// listMaxResyncCounts returns, for each host, the most resyncs that a fault of failed may cause.
+func (f *fleet) listMaxResyncCounts(failed *controllertest.Replica) (counts []int) {
+	for _, h := range f.hosts {
+		h.update(func() { counts = append(counts, map[bool]int{true: 2}[h.replicaAddress == getSwitchAddress(failed)]) })
+	}
+	return counts
+}
+
 // requireLocalFault injects a fault into failed, which is a relay or the first voter. Only its switches may resync, and at most twice.
 func (f *fleet) requireLocalFault(failed *controllertest.Replica, inject func(*testing.T, *controllertest.Replica)) {
-	t := f.t
-	var allowedCounts []int
-	for _, h := range f.hosts {
-		h.update(func() {
-			allowedCounts = append(allowedCounts, map[bool]int{true: 2}[h.replicaAddress == getSwitchAddress(failed)])
-		})
-	}
+	t, allowedCounts := f.t, f.listMaxResyncCounts(failed)
 	require.Equal(t, len(f.Relays) == 0 || failed.Settings.IsRelay, slices.Contains(allowedCounts, 2))
 	f.Client = f.NewClient(f.Token, f.Replicas[1:]...)
 	inject(t, failed)

@@ -28,7 +28,7 @@ type pacer[S Stream] struct {
 
 // updateQuota returns how many streams may be redirected in this interval. A switch that ignores its redirect stays pending, so
 // the completed ones raise the quota too.
-func (p *pacer[S]) updateQuota(now time.Time, isLagging bool) int {
+func (p *pacer[S]) updateQuota(now time.Time, isOverloaded bool) int {
 	completedCount := 0
 	p.updateTime, p.pendingCount = now, 0
 	for stream, redirectTime := range p.redirectTimes {
@@ -42,7 +42,7 @@ func (p *pacer[S]) updateQuota(now time.Time, isLagging bool) int {
 			p.pendingCount++
 		}
 	}
-	if isLagging {
+	if isOverloaded {
 		if now.Sub(p.lastRedirectTime) <= redirectTimeout {
 			p.lagBackoff, p.lastRedirectTime = min(max(2*p.lagBackoff, minLagBackoff), maxLagBackoff), time.Time{}
 		}

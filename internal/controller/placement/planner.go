@@ -7,6 +7,7 @@
 //   - A replica's failure and recovery move only the switches that left it, and ask each of them once.
 //   - The rate of redirects follows the rate at which they complete.
 //   - Nothing moves while a replica lags. The more often a lag follows redirects, the longer the next ones wait.
+//     The lag of a replica that catches up after an outage does not count for that wait.
 package placement
 
 import (
@@ -20,7 +21,7 @@ const (
 	Interval = 250 * time.Millisecond
 	// failureDetectionDelay bounds the time between a switch's failover and the stream counts' showing the failure, in either order.
 	failureDetectionDelay = 3 * time.Second
-	// For recoveryPeriod after its failure, a replica gets only the switches that left it.
+	// For recoveryPeriod after its failure, a replica gets only displaced switches.
 	recoveryPeriod = time.Minute
 	// minImbalance keeps a small fabric from moving switches at all.
 	minImbalance     = 8
@@ -68,22 +69,25 @@ type peerHistory struct {
 	balancedTime time.Time
 	failureTime  time.Time
 	wasRunning   bool
+	outageDetector
 }
 
 // A Planner holds one replica's history of redirects. The zero value is ready for use. It is not safe for concurrent use.
 type Planner[S Stream] struct {
 	peers       map[string]*peerHistory // By address.
 	failureTime time.Time               // When a running peer last stopped.
+	// localOutage takes the local replica for running while it hears any peer.
+	localOutage outageDetector
 	pacer[S]
 }
 
 // PlanRedirects returns the streams to redirect now, by the address of their target. It calls listStreams only if some may move.
 func (p *Planner[S]) PlanRedirects(now time.Time, view View, listStreams func() []S) map[string][]S {
 	p.observePeers(now, view)
-	isLagging := view.Local.IsLagging || slices.ContainsFunc(view.Peers, func(peer Replica) bool { return peer.IsRunning && peer.IsLagging })
-	quota := p.updateQuota(now, isLagging)
+	isLagging, isOverloaded := p.classifyLag(now, view)
+	quota := p.updateQuota(now, isOverloaded)
 	// Right after a failure, the counts lack the switches that have yet to fail over.
-	if quota == 0 || view.Local.StreamCount == 0 || now.Sub(p.failureTime) < failureDetectionDelay {
+	if isLagging || quota == 0 || view.Local.StreamCount == 0 || now.Sub(p.failureTime) < failureDetectionDelay {
 		return nil
 	}
 	listRunning := func(isRelay bool) []Replica {
@@ -122,6 +126,18 @@ func (p *Planner[S]) observePeers(now time.Time, view View) {
 		}
 		history.wasRunning, p.peers[peer.Address] = peer.IsRunning, history
 	}
+}
+
+// classifyLag reports whether any replica lags, and whether any does so without a recent outage that explains it.
+func (p *Planner[S]) classifyLag(now time.Time, view View) (isLagging, isOverloaded bool) {
+	for _, peer := range view.Peers {
+		isRecovering := p.peers[peer.Address].detectRecovery(now, peer.IsRunning)
+		if peer.IsRunning && peer.IsLagging {
+			isLagging, isOverloaded = true, isOverloaded || !isRecovering
+		}
+	}
+	isRecovering := p.localOutage.detectRecovery(now, slices.ContainsFunc(view.Peers, func(peer Replica) bool { return peer.IsRunning }))
+	return isLagging || view.Local.IsLagging, isOverloaded || view.Local.IsLagging && !isRecovering
 }
 
 // findDisplacement returns the address of the depleted replica that the switch of stream has left, or "".
@@ -163,38 +179,44 @@ func (p *Planner[S]) planBalance(now time.Time, local Replica, peers []Replica, 
 	if len(peers) == 0 {
 		return
 	}
-	// byDisplacement has the key "" for the streams that are not displaced.
-	byDisplacement, residentCount := map[string][]S{}, 0
+	var displaced, residents []S
+	residentCount := 0
 	for _, stream := range listStreams() {
-		address := p.findDisplacement(stream)
-		if address != "" && p.wasRedirected(stream) { // Its switch has declined, and now counts like any other.
-			address = ""
-		}
-		if address == "" {
-			residentCount++
-		}
-		if p.mayRedirect(stream) {
-			byDisplacement[address] = append(byDisplacement[address], stream)
+		switch address := p.findDisplacement(stream); {
+		case address == "" || p.wasRedirected(stream): // A switch that has declined counts like any other.
+			if residentCount++; p.mayRedirect(stream) {
+				residents = append(residents, stream)
+			}
+		case slices.ContainsFunc(peers, func(peer Replica) bool { return peer.Address == address }):
+			displaced = append(displaced, stream)
 		}
 	}
 	slices.SortFunc(peers, compareStreamCounts)
-	redirectStreams := func(streams []S, maxCount int, peer Replica) {
-		for _, stream := range streams[:max(0, min(len(streams), maxCount, quota))] {
-			p.addRedirect(now, stream, peer.Address)
-			quota--
-		}
-	}
+	p.planReturns(now, local.StreamCount, slices.Clone(peers), displaced[:min(len(displaced), quota)])
 	for _, peer := range peers {
-		displaced, deficit := byDisplacement[peer.Address], local.StreamCount-peer.StreamCount
-		redirectStreams(displaced, deficit/2-p.pendingCount, peer)
+		history, deficit := p.peers[peer.Address], local.StreamCount-peer.StreamCount
 		if len(displaced) == 0 && deficit <= getTolerance(local.StreamCount) {
-			p.peers[peer.Address].isDepleted = false
+			history.isDepleted = false
+		}
+		deficit -= 2 * p.pendingCount
+		if len(p.planned) == 0 && deficit > getTolerance(local.StreamCount) && now.Sub(history.failureTime) >= recoveryPeriod {
+			count := min(len(residents), quota, 1+deficit/redirectDivisor, residentCount-meanCount-p.pendingCount)
+			for _, stream := range residents[:max(0, count)] {
+				p.addRedirect(now, stream, peer.Address)
+			}
 		}
 	}
-	for _, peer := range peers {
-		history, deficit := p.peers[peer.Address], local.StreamCount-peer.StreamCount-2*p.pendingCount
-		if len(p.planned) == 0 && deficit > getTolerance(local.StreamCount) && now.Sub(history.failureTime) >= recoveryPeriod {
-			redirectStreams(byDisplacement[""], min(1+deficit/redirectDivisor, residentCount-meanCount-p.pendingCount), peer)
+}
+
+// planReturns gives each displaced stream to the one of peers that has the fewest, which need not be the one that it has left.
+// A Hello names only the latest failed replica, so an earlier one would otherwise stay depleted. It modifies peers.
+func (p *Planner[S]) planReturns(now time.Time, localCount int, peers []Replica, displaced []S) {
+	localCount -= 2 * p.pendingCount
+	for _, stream := range displaced {
+		if slices.SortStableFunc(peers, compareStreamCounts); localCount-peers[0].StreamCount < 2 {
+			return
 		}
+		p.addRedirect(now, stream, peers[0].Address)
+		peers[0].StreamCount, localCount = peers[0].StreamCount+1, localCount-1
 	}
 }

@@ -234,3 +234,65 @@ func TestFewDeclinedReturnsCauseNoLaterRedirects(t *testing.T) {
 	f.advance(30 * time.Second)
 	require.Equal(t, redirectCount, f.redirectCount)
 }
+
+// injectOutage keeps the planner of failed, as a pause or a partition does. The replica lags for two intervals after its return.
+func (f *fleet) injectOutage(failed *testReplica, survivors []*testReplica, duration time.Duration) {
+	planner := failed.planner
+	for _, stream := range failed.streams {
+		stream.isClosed = true
+	}
+	f.stopReplica(failed, survivors)
+	f.advance(duration)
+	failed.planner, failed.IsRunning, failed.IsLagging = planner, true, true
+	f.advance(2 * Interval)
+	failed.IsLagging = false
+}
+
+func TestFrequentOutagesLeaveTheSwitchesEvenlySpread(t *testing.T) {
+	f := newFleet(3, 0)
+	f.addSwitches(2000, f.replicas)
+	f.advance(time.Second)
+	for round := range 40 {
+		failed := f.replicas[f.random.IntN(len(f.replicas))]
+		maxMoveCounts := map[*testSwitch]int{}
+		for _, s := range listSwitches(failed) {
+			maxMoveCounts[s] = 2
+		}
+		f.injectOutage(failed, f.replicas, 2500*time.Millisecond)
+		f.advance(2 * time.Second)
+		for _, s := range listSwitches(f.replicas...) {
+			require.LessOrEqual(t, s.moveCount, maxMoveCounts[s], "round %d", round)
+			s.moveCount = 0
+		}
+		requireEvenSpread(t, f.replicas)
+	}
+}
+
+func TestOutageBeforeTheReturnsOfAnotherLeavesNoReplicaDepleted(t *testing.T) {
+	f := newFleet(3, 0)
+	f.addSwitches(2000, f.replicas)
+	f.advance(time.Second)
+	f.injectOutage(f.replicas[0], f.replicas, time.Second)
+	f.injectOutage(f.replicas[1], f.replicas[2:], time.Second) // No switch has its standby on the first.
+	f.advance(6 * time.Second)
+	requireEvenSpread(t, f.replicas)
+	redirectCount := f.redirectCount
+	require.LessOrEqual(t, redirectCount, 2000*2/3)
+	f.advance(3 * recoveryPeriod)
+	require.Equal(t, redirectCount, f.redirectCount)
+}
+
+func TestLagThatOutlastsTheCatchUpPeriodDelaysRedirects(t *testing.T) {
+	f := newFleet(2, 0)
+	f.addSwitches(2000, f.replicas[:1])
+	f.advance(Interval)
+	f.injectOutage(f.replicas[1], f.replicas, time.Second)
+	f.replicas[1].IsLagging = true
+	f.advance(catchUpPeriod)
+	f.replicas[1].IsLagging = false
+	redirectCount := f.redirectCount
+	f.advance(minLagBackoff)
+	require.Equal(t, redirectCount, f.redirectCount)
+	f.advance(Interval)
+	require.Greater(t, f.redirectCount, redirectCount)
+}
