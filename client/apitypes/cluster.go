@@ -79,7 +79,7 @@ type PendingChange struct {
 	AgeMilliseconds  int64    `json:"age_ms"`
 	PendingHostCount int      `json:"pending_host_count"`
 	PendingHosts     []string `json:"pending_hosts" doc:"The first 10."`
-	Uncertain        bool     `json:"uncertain,omitzero" doc:"The version has expired from the history, and may not affect these hosts."`
+	Uncertain        bool     `json:"uncertain,omitzero" doc:"The version has expired from the history or has not been looked up there yet, and may not affect these hosts."`
 }
 
 // A PendingChangeList holds the oldest versions that are not enforced.

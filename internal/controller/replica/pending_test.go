@@ -341,15 +341,15 @@ func testPendingListHasVersionsWithoutAHistoryEntry(t *testing.T) {
 	require.Equal(t, []string{"h2"}, listed[0].PendingHosts)
 }
 
-// startWithStranger returns a fixture at level whose hosts lack only status.MaxExpiredVersionCount changes of a deleted tenant without ports.
-func startWithStranger(t *testing.T, level int) *pendingFixture {
+// startWithStranger returns a fixture at level whose hosts lack only ruleCount changes of a deleted tenant without ports.
+func startWithStranger(t *testing.T, level, ruleCount int) *pendingFixture {
 	f := startPendingFixture(t, buildStateAtLevel(t, level, listTopology()), map[uint64]uint64{})
 	for _, host := range f.listHosts() {
 		f.appliedVersions[host.ID] = f.replicas[0].Version()
 	}
 	f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "stranger", Networks: []client.Network{{Name: "main", CIDR: "10.9.0.0/24"}}})
-	for index := range status.MaxExpiredVersionCount {
-		f.commit(newAllowRule("stranger", fmt.Sprint("rule-", index)))
+	for index := range ruleCount {
+		f.commit(newAllowRule("stranger", fmt.Sprint("rule-", index%200)))
 	}
 	f.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "stranger"})
 	return f
@@ -357,7 +357,7 @@ func startWithStranger(t *testing.T, level int) *pendingFixture {
 
 func TestUncertainVersionsDisplaceNoKnownOneAndNeedAHostThatLacksAChange(t *testing.T) {
 	testutil.Simulate(t, func(t *testing.T) {
-		f := startWithStranger(t, intent.Level3) // Its history drops the entries of a deleted tenant.
+		f := startWithStranger(t, intent.Level3, 2*status.MaxPendingChangeCount) // Its history drops the entries of a deleted tenant.
 		f.advanceWindowTo(f.replicas[0].Version())
 		f = f.restartFromSnapshot()
 		require.Empty(t, f.replicas[0].listPendingChanges(t))
@@ -371,14 +371,35 @@ func TestUncertainVersionsDisplaceNoKnownOneAndNeedAHostThatLacksAChange(t *test
 	})
 }
 
-func TestKnownBugPendingListLooksUpFewExpiredVersions(t *testing.T) {
+func TestPendingListHasExpiredVersionsThatFollowManyEnforcedOnes(t *testing.T) {
 	testutil.Simulate(t, func(t *testing.T) {
-		f := startWithStranger(t, intent.Level4)
+		f := startWithStranger(t, intent.Level4, status.MaxExpiredVersionCount+status.MaxPendingChangeCount)
 		expiredVersion, lastVersion := f.commit(newAllowRule("red", "first")), f.commit(newAllowRule("red", "last"))
 		f.advanceWindowTo(lastVersion)
-		listed := f.restartFromSnapshot().replicas[0].listPendingChanges(t)
+		f = f.restartFromSnapshot()
+		time.Sleep(5 * time.Second)
+		f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "last"}) // It frees the versions that are on disk.
+		listed := f.replicas[0].listPendingChanges(t)
+		require.Len(t, listed, status.MaxPendingChangeCount, "the versions that one call has not looked up fill the list")
+		require.True(t, listed[0].Uncertain)
+		require.Greater(t, listed[0].Version, uint64(status.MaxExpiredVersionCount))
 		require.Equal(t, lastVersion, listed[len(listed)-1].Version)
-		testutil.ExpectKnownBug(t, "pending-list-omits-awaited-versions", listed[0].Version == expiredVersion)
+
+		requireVersions := func(expected ...uint64) {
+			var actual []uint64
+			for _, change := range f.replicas[0].listPendingChanges(t) {
+				require.False(t, change.Uncertain)
+				require.Equal(t, []string{"h2"}, change.PendingHosts)
+				actual = append(actual, change.Version)
+			}
+			require.Equal(t, expected, actual)
+		}
+		requireVersions(expiredVersion, lastVersion)
+		requireVersions(expiredVersion, lastVersion)
+		for _, host := range f.listHosts() {
+			f.replicas[0].Tracker().RecordAcknowledgment(host.ID, expiredVersion)
+		}
+		requireVersions(lastVersion)
 	})
 }
 

@@ -28,6 +28,7 @@ func (x *Index) applyBaseline(baseline Baseline) {
 		h.isRegistered, h.networks, h.blockedScans = false, nil, nil
 	}
 	x.version, x.spanTable, x.readyScans = baseline.Version, newSpanTable(), nil
+	x.baselineCount++
 	x.changeLog = changeLog{completeAfter: baseline.CompleteAfter}
 	for _, registration := range baseline.Hosts {
 		x.updateHost(registration, baseline.Version)

@@ -54,9 +54,10 @@ type Index struct {
 	version uint64
 	spanTable
 	changeLog
-	waiters    map[*waiter]struct{} // Those of StartWaits.
-	readyScans []*scan
-	visitCount int // Of intervals.
+	baselineCount uint64               // Of calls of LoadBaseline.
+	waiters       map[*waiter]struct{} // Those of StartWaits.
+	readyScans    []*scan
+	visitCount    int // Of intervals.
 }
 
 // A changeLog holds the changes that are not known to be enforced.

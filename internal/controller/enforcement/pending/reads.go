@@ -17,6 +17,15 @@ func (x *Index) FindScope(version uint64) (scope span.Scope, isKnown bool) {
 	return span.Scope{Version: version}, x.completeAfter < version && version <= x.version
 }
 
+// A Coverage changes whenever FindScope may stop knowing a version, or versions may belong to another history.
+type Coverage struct{ baselineCount, completeAfter uint64 }
+
+// GetCoverage lets a caller cache what it has derived for the versions that FindScope does not know.
+func (x *Index) GetCoverage() Coverage {
+	defer x.lockCurrent()()
+	return Coverage{x.baselineCount, x.completeAfter}
+}
+
 // AffectsHost reports whether scope requires a version of a host, whether or not the host has applied that.
 func (x *Index) AffectsHost(scope span.Scope, hostID uint64) bool {
 	defer x.lockCurrent()()

@@ -19,9 +19,7 @@ import (
 const (
 	// MaxPendingChangeCount bounds the result of ListPendingChanges.
 	MaxPendingChangeCount = pending.ExactChangeCount
-	// MaxExpiredVersionCount bounds the versions that it looks up in the history.
-	MaxExpiredVersionCount = 2 * MaxPendingChangeCount
-	maxPendingHostNames    = 10
+	maxPendingHostNames   = 10
 )
 
 // A pendingList is one call of ListPendingChanges. Its candidates are the versions in the index's log, and otherVersions.
@@ -56,38 +54,6 @@ func (r *Reader) ListPendingChanges(ctx context.Context) ([]client.PendingChange
 		}
 	}
 	return l.addExpiredChanges(ctx, changes)
-}
-
-// addExpiredChanges fills the rest of the list from the oldest versions that the index lacks, as after a restart of all replicas.
-// They displace no version that the index knows to be pending.
-func (l *pendingList) addExpiredChanges(ctx context.Context, changes []client.PendingChange) ([]client.PendingChange, error) {
-	if l.firstMissedVersion == 0 || len(changes) == MaxPendingChangeCount {
-		return changes, nil
-	}
-	var versions []uint64
-	l.replica.ReadLocal(func(state *intent.State) {
-		versions = state.ListCommittedVersions(l.firstMissedVersion, MaxExpiredVersionCount)
-	})
-	versions = slices.DeleteFunc(versions, func(version uint64) bool {
-		_, isKnown := l.index.FindScope(version)
-		return isKnown || slices.ContainsFunc(changes, func(change client.PendingChange) bool { return change.Version == version })
-	})
-	stored, _ := l.replica.LoadStoredEntries(intent.SystemActor, versions) // Without them, the versions are uncertain.
-	for _, version := range versions {
-		if len(changes) == MaxPendingChangeCount || ctx.Err() != nil {
-			break
-		}
-		var scope span.Scope
-		l.replica.ReadLocal(func(state *intent.State) {
-			scope, _, _ = state.ResolveVersionScope(intent.SystemActor, version, stored)
-		}) // It exists.
-		if change := l.describeScope(version, scope); change.PendingHostCount > 0 {
-			change.Uncertain = scope.IsUnknown
-			changes = append(changes, change)
-		}
-	}
-	slices.SortFunc(changes, func(a, b client.PendingChange) int { return cmp.Compare(a.Version, b.Version) })
-	return changes, ctx.Err()
 }
 
 func (l *pendingList) findOtherVersions(ctx context.Context) (err error) {

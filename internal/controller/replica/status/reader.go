@@ -18,12 +18,15 @@ type Reader struct {
 	tracker        *enforcement.Tracker
 	index          *pending.Index
 	duplicateScans chan *duplicateScan // Holds the scan while no request uses it.
+	expiredScans   chan *expiredScan   // Likewise.
 }
 
 // NewReader also registers the metrics of hosts and of pending versions with registerer, unless that is nil.
 func NewReader(source *replica.Replica, registerer prometheus.Registerer) *Reader {
 	r := &Reader{replica: source, tracker: source.Tracker(), index: source.Tracker().Index(), duplicateScans: make(chan *duplicateScan, 1)}
 	r.duplicateScans <- new(duplicateScan)
+	r.expiredScans = make(chan *expiredScan, 1)
+	r.expiredScans <- new(expiredScan)
 	if registerer != nil {
 		registerer.MustRegister(&hostCollector{reader: r})
 	}
