@@ -44,12 +44,57 @@ Commit 5599dc4. The worst VM of each run had 53 to 66% steal, so the tails descr
 The second run failed, because the socket buffers of the VM with 66% steal lost 3% of the allowed packets. The others had no violation and no election.
 In the third, one relay's VM starved, and 7,922 streams moved.
 
-- **A VM sends about 40,000 packets a second,** whatever its idle CPU time. Voters that also distribute reach that limit at 10,000 hosts, and then commits do queue behind deltas.
+- **Every distributor sent about 40,000 packets a second,** with idle CPU time left. That looked like a limit of the tunnel, but a voter later sent 91,000. With that load on the voters, commits are slower.
 - **The roofline collapsed there,** to seconds, and did not say that it was saturated: it has no flow control, and its event loops were 6% busy. It now has `-window`, and reports a change above 2 s as saturation.
 - **30,000 real switches did not fit on 24 machines of 32 GiB.** Each lab process held 6.2 GiB, and the kernel killed it while 1,250 switches loaded their tables into memory and into stores on tmpfs.
 
-## Questions for the next cluster
+## Both layouts at 30,000 hosts
 
-With the leader's messages to relays limited, is a commit at 30,000 hosts as fast as without load? How do three voters alone compare at that size?
-And do a cold start and a zone's loss keep the recovery bounds with relays, which one machine has too little CPU time to show? These need a client,
-three voters, nine relays and twelve machines of mostly emulated hosts.
+The questions: with the leader's messages to relays limited, is a commit at 30,000 hosts as fast as without load? How do three voters alone compare?
+Do a cold start and a zone's loss keep the recovery bounds with relays, which one machine has too little CPU time to show?
+
+Commit d2f2215a, seed 63, 30 s, 5,000 changes/s. A client, three voters, nine relays, and twelve machines with 1,200 real and 28,800 emulated hosts.
+**The worst VM had 42% steal with relays and 34% without,** and the clock error with relays was up to 24 ms.
+
+| Span, hosts | Sent | Version returned | Half of the switches | 90% | **The last** | Roofline with relays | The last, without relays |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| up to 10 | 1.6 / 17 | 12 / 51 | 19 / 68 | 35 / 450 | **36 / 453** | 32 / 106 | 180 / 4,039 |
+| 11 to 30 | 1.6 / 18 | 12 / 52 | 19 / 56 | 38 / 447 | **48 / 477** | 40 / 116 | 275 / 4,612 |
+| 31 to 100 | 1.6 / 19 | 12 / 53 | 20 / 55 | 45 / 476 | **67 / 525** | 46 / 122 | 444 / 7,033 |
+| 301 to 1,000 | 1.6 / 17 | 12 / 53 | 96 / 162 | 263 / 672 | **693 / 1,313** | 82 / 246 | 1,688 / 7,655 |
+| 1,001 to 4,000 | 1.6 / 18 | 12 / 54 | 124 / 203 | 294 / 670 | **770 / 1,426** | 295 / 1,896 | 1,779 / 8,077 |
+| more | 1.6 / 21 | 12 / 57 | 143 / 227 | 350 / 693 | **887 / 1,557** | 1,511 / 5,874 | 2,093 / 8,517 |
+
+With relays there was no violation, and 144 resyncs. **Without them the run failed:** the voter with 34% steal lost its streams (18,634 resyncs), changes took up to 8.7 s,
+and the version returned after 92 / 1,001. There was no election and no failed change. **The roofline was saturated,** at 421,000 deltas a second, so it is no limit: these machines cannot carry the
+region's deliveries even without the product's work. It committed in 6.0 / 50.
+
+| Machine, with relays | User, cores | Kernel | Steal | Idle | Packets/s sent | Disk busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| Leader | 2.0 | 1.8 | 0.5 | 3.4 | 29,000 | 29% |
+| Relays | 1.0 to 1.8 | 1.3 to 1.9 | 0.3 to 3.4 | 2.3 to 4.4 | 25,000 to 45,000 | under 10% |
+| Hosts | 0.7 to 0.8 | 1.7 to 2.0 | 0.1 to 1.9 | 3.6 to 5.4 | 17,000 to 19,000 | 0% |
+
+- **The machines mostly wait, and the time is in the tail.** Half of the switches have the widest change after 143 ms, and the last after 887. **One relay served the last switch of every one**
+  of the slowest 1% whose last host was emulated, 1,340 changes. Its VM had 2.8 of 8 cores stolen. Two others had more steal, so steal alone does not explain it.
+- **Placement spreads switches evenly, not by a relay's speed.** Moving streams off a relay that stays slow is the next design to try, and then more relays.
+
+## Both layouts at 2,010 hosts
+
+The same commit and cluster, 400 real hosts on two machines, 15 s, two alternating pairs. All passed. Spans up to 10:
+
+| Relays | Worst steal | Version returned | Half of the switches | The last |
+| --- | --- | --- | --- | --- |
+| 3 | 47% | 4.9 / 10 | 9.4 / 31 | 16 / 61 |
+| 0 | 27% | 5.7 / 15 | 7.2 / 21 | 8.5 / 30 |
+| 3 | 69% | 9.5 / 30 | 14 / 543 | 35 / 1,411 |
+| 0 | 41% | 8.3 / 30 | 9.2 / 32 | 14 / 37 |
+
+From the version to half of the switches takes 4.5 and 4.9 ms with relays, and 1.5 and 0.9 without. Steal differed too much to compare the tails.
+
+## The cold start fails there
+
+`region-cold-start` at 30,000 hosts with nine relays and at most 36% steal: writes resumed 2.6 s after the quorum, but the slowest catch-up took 30 s, a host completed up to 15 handshakes,
+and 9 of 859,517 packets were lost without a counted drop. It recovered by itself. Reading the final tables then took two minutes, for an unknown reason.
+The emulators spent 21 cores in the kernel, five times their usual, and 90 of their threads waited. No profile was taken. One guess is the search for source ports, because the hosts of a machine
+share one address and bind it before they connect. The lost packets may be drops of the tunnel device, which the lab does not count. The zone's loss was not run.
