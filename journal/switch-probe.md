@@ -36,4 +36,6 @@ made the rate oscillate between 0 and 18,000, so the average now spans two inter
 - Both goals hold together for about 3,400 requesters of one gateway. Above that the interval grows: by calculation, a failure is noticed within 1.9 s with 7,500, and 6.6 s with 30,000.
   With symmetric ECMP, at most a quarter of the hosts send to a gateway without receiving from it.
 - The budget holds only for a worker that is awake anyway. On an otherwise idle gateway each request pays for a wake-up, and a dedicated worker polls continuously from 3,000 requests a second.
-- Each reply is one system call. Sending them with the worker's batch has not been tried.
+- Each reply is one system call, and batching would save at most a sixth of the 8 µs. In three runs that sent 60 bytes to each of 64 loopback sockets, a datagram took 6.0 to 7.2 µs of CPU time with
+  `sendto`, 4.9 to 5.9 µs in a `sendmmsg` of 8, and 4.8 to 5.7 µs in one of 64. The rest is the kernel's work for each packet, which GSO cannot share between destinations.
+  At 6,000 requests a second, a batch of 8 would also need a timer of 1.3 ms, and one source port. That would serve about 4,000 requesters instead of 3,400, and was not built.
