@@ -59,6 +59,20 @@ With 180 switches and 12 faults in virtual time, the busiest of three replicas h
 
 Without the first change `TestFrequentOutagesLeaveTheSwitchesEvenlySpread` fails. `TestOutageBeforeTheReturnsOfAnotherLeavesNoReplicaDepleted` passes with only the second.
 
+In the lab, `silent-failure` had its four faults repeated to 40, each lasting 2.5 s, one every 4.9 s. It had 2,000 real switches and 1,500 changes/s on 16 CPUs of a machine whose
+other 16 were saturated, with 0.0% steal and no violation. Each build ran once, and they differ only in the planner. The slowest change after a fault, in ms:
+
+| Fault, 10 of each | Before | After |
+| --- | --- | --- |
+| Leader paused | 468 to 724 | 394 to 422 |
+| Follower paused | 354 to 812 | 349 to 398 |
+| Leader cut off | 495 to 696 | 385 to 479 |
+| Follower cut off | 37 to 66, presumably because it had no switch | 304 to 339 |
+| Above 450 | 29 of 40 | **6 of 40** |
+
+**The target of 450 ms in 40 of 40 faults is still missed,** only when the leader is cut off. Why that takes longer than its pause is not known. The 53,218 resyncs are 1,330 for each fault,
+or two for a third of the switches. No run had 32 quiet cores.
+
 The cost: a replica that its returning switches silence for 0.8 s, and that catches up within 2 s, looks like one with repeated faults. It gets them back every
 3 s or more, without a growing wait. A replica that lags while it still reports, or for longer, raises the wait as before.
 
