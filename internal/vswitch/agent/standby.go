@@ -197,12 +197,17 @@ func (a *Agent) handleStandbyStatus(s *stream, message *protocol.ReplicaMessage)
 	return nil
 }
 
-// requestHeartbeat schedules a hedge, which any fresh message cancels.
+// requestHeartbeat schedules a hedge, which any fresh message cancels. The request follows the last message by more than
+// progressResolution, because pollTransfer would otherwise miss an answer that has arrived but is not yet read.
 func (a *Agent) requestHeartbeat(current *stream) {
-	hedgeTime := time.Now().Add(heartbeatRequestTimeout)
+	delay := max(0, time.Until(current.answerTime.Add(2*progressResolution)))
+	hedgeTime := time.Now().Add(delay + heartbeatRequestTimeout)
 	if hedgeTime.Before(a.replicas.hedgeTime) {
 		a.replicas.hedgeTime = hedgeTime
 		a.replicas.scheduleAttempt(0)
-		a.goroutines.Go(func() { _ = current.sendMessage(new(protocol.SwitchMessage)) }) // A write error reaches the stream's reader too.
+		a.goroutines.Go(func() {
+			time.Sleep(delay)
+			_ = current.sendMessage(new(protocol.SwitchMessage)) // A write error reaches the stream's reader too.
+		})
 	}
 }
