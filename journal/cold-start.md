@@ -37,4 +37,4 @@ One run each. The first two ran on 16 CPUs of a busy machine, without steal, and
 | 15,000 | 36a31d9 | 3.1 s | 11 s | 6 | 907,397 |
 | 13,500 | With the three rules | 4.8 s | 5.9 s, with the outage | 2 | 0 |
 
-[Performance](../docs/performance.md#region) has the run at 30,000 hosts.
+At 30,000 hosts, a run with the mistaken permit failed at 22% steal. Another, without it, timed out on a VM that waited for its host's CPUs for 38% of the time that it asked for them.

@@ -54,6 +54,9 @@ violation: a read of `/v1/hosts` took 1,369 ms.
 The replicas used 9.6 cores in user mode and 4.7 in the kernel, with 6.1 threads waiting. The emulators used 5.2 and 4.0, with 24.5 waiting.
 Without steal the medians of small spans halve, but their p99 stays. So steal did not cause the tail.
 
+[The capacity of one machine](region-capacity.md) has a profile at this size, the schedules that were tried, and each later change's gain.
+[The cold start](cold-start.md) has its own entry. [Performance](../docs/performance.md#region) has later runs than the section on recovery below.
+
 ## Smaller sizes
 
 | Span, hosts | Scale 0.25: 7,500 hosts, 0.4% steal | Its limit | Scale 0.5: 15,000 hosts, 2.6% steal |
