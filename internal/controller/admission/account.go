@@ -109,6 +109,11 @@ type pacedAccount struct {
 // isHeavy reports whether the paced requests alone exceed the share of a light account.
 func (a *pacedAccount) isHeavy(now instant) bool { return a.load.getDelay(now) > rateWindow }
 
+// hasFrequentAttempts reports whether the account attempts more than one urgent request in urgentInterval.
+func (a *pacedAccount) hasFrequentAttempts(now instant) bool {
+	return a.urgentAttempts.getDelay(now) > rateWindow
+}
+
 func (a *account) getPaced() *pacedAccount {
 	if a.paced == nil {
 		a.paced = new(pacedAccount)

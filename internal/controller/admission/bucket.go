@@ -17,13 +17,16 @@ const (
 	bucketFloodingLarge
 	// bucketUrgent has priority within the share of bucketFloodingSmall.
 	bucketUrgent
-	// bucketReserved replaces bucketUrgent while that share is overdrawn, as after a batch. Its own share counts only the urgent
-	// requests that this replica has admitted.
+	// bucketReserved replaces bucketUrgent while that share is overdrawn, as after a batch. Its own share counts only the
+	// requests that this replica has admitted from these two buckets.
 	bucketReserved
+	// bucketFrequent is for the revocations of a tenant that attempts more than one request in urgentInterval. Its own share counts
+	// the requests of all three urgent buckets, so it admits only what the other two leave.
+	bucketFrequent
 	bucketKindCount
 )
 
-func (k bucketKind) isUrgent() bool { return k == bucketUrgent || k == bucketReserved }
+func (k bucketKind) isUrgent() bool { return k >= bucketUrgent }
 
 const (
 	// bucketSlowdown is the inverse of the share of a core that one bucket admits.

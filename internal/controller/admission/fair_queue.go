@@ -217,16 +217,20 @@ func (t *Ticket) countUrgentAttempt(now instant) bool {
 		return false
 	}
 	owner.urgentAttempts.addDelay(urgentInterval, 0, 2*rateWindow, now)
-	return now >= owner.urgentStartTime && (request.IsRevocation || owner.urgentAttempts.getDelay(now) <= rateWindow)
+	return now >= owner.urgentStartTime && (request.IsRevocation || !owner.hasFrequentAttempts(now))
 }
 
 // selectUrgentBucket denies bucketReserved to the other changes of a heavy account, which could use that share on every replica.
 func (q *FairQueue) selectUrgentBucket(t *Ticket, now instant) *bucket {
 	owner, urgent, reserved := t.owner.paced, q.getBucket(t.request.AccountKey, bucketUrgent), q.getBucket(t.request.AccountKey, bucketReserved)
-	if (t.request.IsRevocation || !owner.isHeavy(now)) && urgent.getDelay(owner, now) > max(reserved.getDelay(owner, now), 0) {
+	switch {
+	case owner.hasFrequentAttempts(now):
+		return q.getBucket(t.request.AccountKey, bucketFrequent)
+	case (t.request.IsRevocation || !owner.isHeavy(now)) && urgent.getDelay(owner, now) > max(reserved.getDelay(owner, now), 0):
 		return reserved
+	default:
+		return urgent
 	}
-	return urgent
 }
 
 // placeTicket admits a ticket, refuses it, or adds it to the queue of its bucket.
@@ -317,7 +321,9 @@ func (q *FairQueue) dispatchTickets(b *bucket, now instant) {
 		if b.kind.isUrgent() { // Its charge goes to the tag and the share of another bucket.
 			paced.activeUrgentCount++
 			paced.finishTags[b.kind] += t.cost
-			q.getBucket(t.request.AccountKey, bucketReserved).consumeShare(t.cost, q.flooding.count(now), now)
+			for kind := max(b.kind, bucketReserved); kind <= bucketFrequent; kind++ {
+				q.getBucket(t.request.AccountKey, kind).consumeShare(t.cost, q.flooding.count(now), now)
+			}
 		}
 		t.decide(ticketAdmitted)
 	}

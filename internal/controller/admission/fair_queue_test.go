@@ -477,12 +477,12 @@ func TestUrgentRequestsPassAClosedBucketWithinAShare(t *testing.T) {
 		"flood":                                  {1, 8, usualCost, 0, 15, false, false},
 		"unforeseen stalls":                      {1, 3, 2 * minStallCost, 1, 1, false, false},
 		"many tenants":                           {100, 3, usualCost, 18, 23, false, false},
-		"retried revocations":                    {1, 50, usualCost, 24, 185, true, false},
+		"retried revocations":                    {1, 50, usualCost, 24, 165, true, false},
 		"revocations of many tenants":            {100, 50, usualCost, 18, 23, true, false},
 		"overdrawn, few revocations":             {1, 3, usualCost, 24, 24, true, true},
 		"overdrawn, flood":                       {1, 8, usualCost, 0, 13, false, true},
 		"overdrawn, unforeseen stalls":           {1, 3, 2 * minStallCost, 1, 1, true, true},
-		"overdrawn, retried revocations":         {1, 50, usualCost, 24, 185, true, true},
+		"overdrawn, retried revocations":         {1, 50, usualCost, 24, 165, true, true},
 		"overdrawn, revocations of many tenants": {100, 50, usualCost, 18, 23, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -552,6 +552,33 @@ func TestBatchesOfAFloodingTenantDelayNoUrgentRequest(t *testing.T) {
 				s.AddCharge(Charge{AccountKey: request.AccountKey, Cost: usualCost})
 				ticket.Release()
 				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
+func TestFrequentRevocationsDelayNoUrgentRequestOfAnotherTenant(t *testing.T) {
+	const wideCost, attemptInterval, attemptsPerRareRequest = 10 * time.Millisecond, 7 * time.Millisecond, 71
+	for _, isRevocation := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var fairQueue FairQueue
+			sendRequest := func(tenant string, cost time.Duration, isRevocation bool) error {
+				fairQueue.MarkFlooding(tenant)
+				key := AccountKey{Tenant: tenant}
+				request := Request{AccountKey: key, Estimate: usualCost, IsEstimateReliable: true, IsRevocation: isRevocation, MustNotWait: true}
+				ticket, err := fairQueue.Acquire(t.Context(), request)
+				if err == nil {
+					fairQueue.AddCharge(Charge{AccountKey: key, Cost: cost, ApplierCost: usualCost})
+					ticket.Release()
+				}
+				return err
+			}
+			for step := range 40 * attemptsPerRareRequest {
+				_ = sendRequest("frequent", wideCost, true)
+				if step%attemptsPerRareRequest == 0 {
+					require.NoError(t, sendRequest("rare", usualCost, isRevocation), "step=%d, isRevocation=%t", step, isRevocation)
+				}
+				time.Sleep(attemptInterval)
 			}
 		})
 	}
