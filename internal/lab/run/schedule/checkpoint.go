@@ -100,7 +100,7 @@ func (r *run) waitForVoters() {
 		return nil
 	})
 	for _, member := range r.listMembers() {
-		member.isIntact = true
+		member.isIntact, member.isDamaged = true, false
 	}
 }
 

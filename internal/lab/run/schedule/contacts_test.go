@@ -122,6 +122,8 @@ func TestDivergedHolderAndDamagedReplicaLeaveNoMajority(t *testing.T) {
 	require.False(t, oracle.IsMajorityLostToDivergence(statuses{diverged, candidate, joining}, secondIsDamaged), "an intact replica is joining")
 	require.False(t, oracle.IsMajorityLostToDivergence(statuses{diverged, candidate, candidate}, secondIsDamaged), "the damaged replica votes")
 	require.False(t, oracle.IsMajorityLostToDivergence(statuses{joining, joining, candidate}, []bool{true, true, false}), "no replica has diverged")
+	require.False(t, oracle.IsMajorityLostToDivergence(statuses{diverged, diverged, candidate}, secondIsDamaged), "a majority has diverged")
+	require.False(t, oracle.IsMajorityLostToDivergence(statuses{diverged, joining, {Role: "leader"}}, secondIsDamaged), "a leader exists")
 }
 
 func TestOnlyACommitProofExemptsABlockedElection(t *testing.T) {

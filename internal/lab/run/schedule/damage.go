@@ -131,7 +131,7 @@ func (r *run) damageReplica(member *replica) {
 	if kind, _ := r.damageDisk(member.node, replicaStatePrefix); kind == damageDiskRollback {
 		r.recordRollback(member)
 	}
-	member.isIntact = false
+	member.isIntact, member.isDamaged = false, true
 	member.image = nil // Old content in a second file could complete a rollback.
 }
 

@@ -56,7 +56,7 @@ func (r *run) isElectionBlockedByLostCommit() bool {
 	var statuses []client.ReplicaStatus
 	var isDamaged []bool
 	for _, member := range r.listMembers() {
-		statuses, isDamaged = append(statuses, r.readOwnStatus(member)), append(isDamaged, !member.isIntact)
+		statuses, isDamaged = append(statuses, r.readOwnStatus(member)), append(isDamaged, member.isDamaged)
 	}
 	return oracle.IsElectionBlockedByProof(statuses) || oracle.IsMajorityLostToDivergence(statuses, isDamaged)
 }

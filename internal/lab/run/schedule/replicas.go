@@ -15,6 +15,8 @@ type replica struct {
 	// isMember means that the cluster may count the replica. isIntact means that it was seen as a
 	// current voter, and has been neither damaged nor removed since.
 	isMember, isIntact bool
+	// isDamaged means that it has lost stored state since it was last intact. A new member is neither intact nor damaged.
+	isDamaged bool
 	// isFormer means that the replica belongs to a cluster that a restore has replaced.
 	isFormer bool
 }
@@ -44,6 +46,7 @@ func (r *run) hasIntactMajorityWithout(excluded *replica) bool {
 
 // joinReplica erases a machine, and adds it to the cluster or replaces the member that it was.
 func (r *run) joinReplica(joiner *replica) error {
+	joiner.isDamaged = joiner.isMember && (joiner.isIntact || joiner.isDamaged)
 	if joiner.isMember {
 		r.eraseNode(joiner.node)
 		joiner.isIntact = false

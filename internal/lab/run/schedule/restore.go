@@ -115,7 +115,7 @@ func (r *run) restoreBackup() {
 	r.logAction("restore", "the backup of step %d on %s", r.recovery.backup.step, restored.Name)
 	r.discardSteps(r.recovery.backup)
 	r.requireSuccess(restored.Restore(r.ctx, r.getBackupFile()))
-	restored.isInstalled, restored.isMember, restored.isIntact = true, true, true
+	restored.isInstalled, restored.isMember, restored.isIntact, restored.isDamaged = true, true, true, false
 	r.startNode(restored.node)
 }
 

@@ -34,20 +34,26 @@ func IsElectionBlockedByProof(statuses []apitypes.ReplicaStatus) bool {
 // divergenceDetail is in the status of a replica that has given up its disk, because that holds a lost commit.
 const divergenceDetail = "a majority of the replicas has committed other entries"
 
-// IsMajorityLostToDivergence reports whether the members that are joining because of a lost commit, together with those that are
-// joining after damage, leave no majority. isDamaged is indexed like statuses.
+// IsMajorityLostToDivergence reports whether a minority of the voters is joining because of a lost commit, and the others are no
+// majority only because some of them are joining after damage. isDamaged is indexed like statuses.
 func IsMajorityLostToDivergence(statuses []apitypes.ReplicaStatus, isDamaged []bool) bool {
-	var divergedCount, damagedCount int
+	var voterCount, divergedCount, damagedCount int
 	for index, status := range statuses {
 		switch {
+		case status.Role == "leader":
+			return false
+		case status.Role == "learner":
+			continue
 		case status.Role != "joining":
 		case strings.Contains(status.Detail, divergenceDetail):
 			divergedCount++
 		case isDamaged[index]:
 			damagedCount++
 		}
+		voterCount++
 	}
-	return divergedCount > 0 && len(statuses)-divergedCount-damagedCount <= len(statuses)/2
+	remainingCount := voterCount - divergedCount
+	return divergedCount > 0 && remainingCount > voterCount/2 && remainingCount-damagedCount <= voterCount/2
 }
 
 // A Machine runs the switch of a host. A clone differs from its original at least in Name.
