@@ -100,6 +100,16 @@ func describeSegment(s *State, networkID uint64) string {
 	for rule := range network.iterateRules {
 		description += fmt.Sprintln(rule.ID, rule.Version)
 	}
+	for route := range routeKind.captureAll(s) {
+		if route.NetworkID == networkID {
+			description += fmt.Sprintln(route.ID, route.Version)
+		}
+	}
+	for virtualIP := range virtualIPKind.captureAll(s) {
+		if virtualIP.NetworkID == networkID {
+			description += fmt.Sprintln(virtualIP.ID, virtualIP.Version)
+		}
+	}
 	return description
 }
 

@@ -119,7 +119,7 @@ func requireEvenSpread(t *testing.T, replicas []*testReplica) {
 	t.Helper()
 	mean := float64(len(listSwitches(replicas...))) / float64(len(replicas))
 	for _, replica := range replicas {
-		require.InDelta(t, mean, len(replica.streams), mean/6, replica.Address)
+		require.InDelta(t, mean, len(replica.streams), mean/8, replica.Address)
 	}
 }
 
