@@ -78,3 +78,17 @@ The cost: a replica that its returning switches silence for 0.8 s, and that catc
 
 Not changed: an outage ends the standbys to that replica, and they reopen to the others. The next failover can therefore move all of a replica's switches to one
 survivor. Spreading the standbys again would cost a handshake for a third of all switches after each fault.
+
+## A failover that precedes its detection
+
+The restart of a relay failed `test/reconnection` in 4 of 48 runs. The log showed 9 displaced switches moving between the two survivors 25 ms after the stop.
+Each survivor had counted its new streams, but still had the old counts of the others, and took the stopped relay for running.
+
+| Cause | Effect | Change |
+| --- | --- | --- |
+| Both peers looked depleted for one interval. | The displaced switches were redirected to the other survivor, or to the stopped relay. Each is asked once, so only 5 of 21 returned. | A replica gets switches only after a deficit of 3 s. Returns already waited as long after a failure. |
+| A replica that was depleted before its reports ended was taken for a new one. | It got other switches within the minute after its failure. | Only a replica that has never had its share counts as new. |
+
+The Hellos named the right replica. The test in `placement` had missed both causes, because its replicas all saw a failure at the same instant.
+
+Not changed: a handover of more than 6,000 switches lasts longer than 3 s, and the stopping replica can be the target of redirects until its reports end.

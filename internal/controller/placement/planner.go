@@ -65,11 +65,17 @@ type Stream interface {
 type peerHistory struct {
 	// isDepleted is set from the replica's failure, or from a large deficit of streams, until its displaced switches have returned.
 	isDepleted bool
-	// balancedTime is when it last was not depleted.
+	// balancedTime is when it last was not depleted, or zero.
 	balancedTime time.Time
 	failureTime  time.Time
 	wasRunning   bool
 	outageDetector
+}
+
+// hasLastingDeficit reports whether the replica has been depleted for failureDetectionDelay. A shorter deficit can result from a
+// failover that raised the local count before the reports showed the failure, or the other survivors' counts.
+func (h *peerHistory) hasLastingDeficit(now time.Time) bool {
+	return h.isDepleted && now.Sub(h.balancedTime) >= failureDetectionDelay
 }
 
 // A Planner holds one replica's history of redirects. The zero value is ready for use. It is not safe for concurrent use.
@@ -115,7 +121,8 @@ func (p *Planner[S]) observePeers(now time.Time, view View) {
 			p.failureTime = now
 		}
 		// A replica that has never had its share, such as a new one, has no displaced switches to wait for.
-		if !peer.IsRunning && (!history.isDepleted || now.Sub(history.failureTime) < recoveryPeriod) {
+		// isDepleted does not identify it, because a stopping replica closes its streams before its reports end.
+		if !peer.IsRunning && !history.balancedTime.IsZero() {
 			history.failureTime = now
 		}
 		deficit := view.Local.StreamCount - peer.StreamCount
@@ -175,7 +182,7 @@ func (p *Planner[S]) planBalance(now time.Time, local Replica, peers []Replica, 
 		totalCount += peer.StreamCount
 	}
 	meanCount := totalCount / (len(peers) + 1)
-	peers = slices.DeleteFunc(peers, func(peer Replica) bool { return !p.peers[peer.Address].isDepleted || !peer.hasRoom() })
+	peers = slices.DeleteFunc(peers, func(peer Replica) bool { return !p.peers[peer.Address].hasLastingDeficit(now) || !peer.hasRoom() })
 	if len(peers) == 0 {
 		return
 	}

@@ -296,3 +296,46 @@ func TestLagThatOutlastsTheCatchUpPeriodDelaysRedirects(t *testing.T) {
 	f.advance(Interval)
 	require.Greater(t, f.redirectCount, redirectCount)
 }
+
+// A stopping replica closes its streams before its reports end, and the survivors learn each other's counts with a delay.
+func TestFailoverThatPrecedesItsDetectionCausesNoRedirect(t *testing.T) {
+	for _, reportedCount := range []int{0, 100} {
+		f := newFleet(0, 3)
+		for index := range f.replicas {
+			f.addSwitches(100, f.replicas[index:][:1])
+		}
+		f.advance(time.Second)
+		failed, survivors := f.replicas[0], f.replicas[1:]
+		f.stopReplica(failed, survivors)
+		f.now = f.now.Add(Interval)
+		for index, survivor := range survivors {
+			view := View{survivor.Replica, []Replica{failed.Replica, survivors[1-index].Replica}}
+			view.Local.StreamCount, view.Peers[0].IsRunning, view.Peers[0].StreamCount = len(survivor.streams), true, reportedCount
+			f.followRedirects(survivor, view)
+		}
+		require.Zero(t, f.redirectCount, "reportedCount %d", reportedCount)
+	}
+}
+
+func TestReplicaThatStopsAfterAHandoverGetsOnlyDisplacedSwitches(t *testing.T) {
+	f := newFleet(0, 2)
+	for index := range f.replicas {
+		f.addSwitches(100, f.replicas[index:][:1])
+	}
+	f.advance(time.Second)
+	failed, residents := f.replicas[0], listSwitches(f.replicas[1])
+	for _, s := range listSwitches(failed)[:50] {
+		s.declines = true
+	}
+	f.stopReplica(failed, f.replicas)
+	failed.IsRunning = true // Its reports outlast its streams.
+	f.advance(Interval)
+	failed.IsRunning = false
+	f.advance(5 * time.Second)
+	failed.IsRunning = true
+	f.advance(recoveryPeriod - time.Second)
+	require.Len(t, failed.streams, 50)
+	for _, s := range residents {
+		require.Zero(t, s.moveCount)
+	}
+}
