@@ -77,12 +77,13 @@ func (e *costEstimator) estimateTransaction(operations []apitypes.Operation) (co
 		operation := &operations[index]
 		tenant, writes := e.findTenant(operation.Tenant), e.byTenant[operation.Tenant]
 		writes.tableSize += getAddedTableSize(operation)
-		affectedNetworks = e.appendAffectedNetworks(affectedNetworks, tenant, operation)
-		if e.mayAwaitEarlierVersions(tenant, operation, &writes) {
+		target := findOperationTarget(tenant, operation)
+		affectedNetworks = e.appendAffectedNetworks(affectedNetworks, tenant, operation, target)
+		if e.mayAwaitEarlierVersions(target.rule, operation, &writes) {
 			collection.SetMapValue(&earlierVersionCounts, operation.Tenant, e.state.countNetworkVersions(tenant)+writes.networkCount)
 		}
 		if strings.HasPrefix(operation.Type, "port_") || strings.HasPrefix(operation.Type, "migration_") {
-			cost = cost.add(estimateStoredPort(tenant, operation, &writes))
+			cost = cost.add(estimateStoredPort(target.port, operation, &writes))
 		}
 		switch operation.Type {
 		case apitypes.OperationTenantCreate, apitypes.OperationNetworkCreate:
@@ -105,7 +106,7 @@ func (e *costEstimator) estimateTransaction(operations []apitypes.Operation) (co
 			writes.peeringCount++
 		case apitypes.OperationPortCreate, apitypes.OperationPortDelete, apitypes.OperationPortMove, apitypes.OperationPortUnbind,
 			apitypes.OperationMigrationBegin, apitypes.OperationMigrationComplete, apitypes.OperationMigrationAbort:
-			cost = cost.add(e.estimatePlacement(tenant, operation, &writes))
+			cost = cost.add(e.estimatePlacement(tenant, target.port, operation, &writes))
 		}
 		if e.byTenant != nil || index < len(operations)-1 { // A lone operation needs no map.
 			collection.SetMapValue(&e.byTenant, operation.Tenant, writes)
@@ -121,20 +122,30 @@ func (e *costEstimator) estimateTransaction(operations []apitypes.Operation) (co
 	return cost
 }
 
-// findTargetRule returns the rule that a rule_put or rule_delete names, or nil.
-func findTargetRule(tenant *tenantIndex, operation *apitypes.Operation) *Rule {
-	if operation.Type == apitypes.OperationRulePut && operation.Rule != nil {
-		return tenant.rules.Find(operation.Rule.Name)
+// An operationTarget holds the stored port or rule that an operation names. Each field may be nil.
+type operationTarget struct {
+	port *Port
+	rule *Rule
+}
+
+// findOperationTarget is the estimate's only lookup of that record, because each lookup decodes it under the state's lock.
+func findOperationTarget(tenant *tenantIndex, operation *apitypes.Operation) (target operationTarget) {
+	switch kind, _, _ := strings.Cut(operation.Type, "_"); {
+	case kind == "port" || kind == "migration":
+		target.port = tenant.ports.Find(operation.Name)
+	case operation.Type == apitypes.OperationRulePut && operation.Rule != nil:
+		target.rule = tenant.rules.Find(operation.Rule.Name)
+	case kind == "rule":
+		target.rule = tenant.rules.Find(operation.Name)
 	}
-	return tenant.rules.Find(operation.Name)
+	return target
 }
 
 // mayAwaitEarlierVersions reports whether operation may call awaitTenantVersions. It records in writes whether a rule may move.
-func (e *costEstimator) mayAwaitEarlierVersions(tenant *tenantIndex, operation *apitypes.Operation, writes *tenantWrites) bool {
+func (e *costEstimator) mayAwaitEarlierVersions(rule *Rule, operation *apitypes.Operation, writes *tenantWrites) bool {
 	if operation.Type != apitypes.OperationRulePut && operation.Type != apitypes.OperationRuleDelete {
 		return operation.Type == apitypes.OperationNetworkDelete || operation.Type == apitypes.OperationTenantDelete
 	}
-	rule := findTargetRule(tenant, operation)
 	if input := operation.Rule; input != nil {
 		previousNetwork := cmp.Or(writes.newRuleNetwork, input.Network)
 		if rule != nil {
@@ -162,13 +173,13 @@ func getAddedTableSize(operation *apitypes.Operation) (size int) {
 }
 
 // estimateStoredPort returns the cost of the lists that the port of operation already has. Each write encodes and indexes them again.
-func estimateStoredPort(tenant *tenantIndex, operation *apitypes.Operation, writes *tenantWrites) (cost impliedCost) {
+func estimateStoredPort(port *Port, operation *apitypes.Operation, writes *tenantWrites) (cost impliedCost) {
 	const (
 		maxOrdinaryItemCount, maxOrdinarySize = 16, 512
 		encodingCount                         = 4 // The old and the new value, the table entry and its update.
 	)
 	itemCount, size := writes.maxPortItemCount, writes.maxPortSize
-	if port, exists := tenant.ports.Get(operation.Name); exists {
+	if port != nil {
 		itemCount += len(port.Groups) + len(port.Addresses)
 		size += getAddedTableSize(&apitypes.Operation{Groups: port.Groups})
 	}
@@ -239,7 +250,7 @@ func (e *costEstimator) getSegmentCost(qualifiedName string) impliedCost {
 }
 
 // estimatePlacement takes an operation that may add a port to a host, or remove it from one.
-func (e *costEstimator) estimatePlacement(tenant *tenantIndex, operation *apitypes.Operation, writes *tenantWrites) (cost impliedCost) {
+func (e *costEstimator) estimatePlacement(tenant *tenantIndex, port *Port, operation *apitypes.Operation, writes *tenantWrites) (cost impliedCost) {
 	var network *networkIndex
 	destination := portLocation{networkName{tenant: operation.Tenant}, operation.Host}
 	if input := operation.Port; input != nil {
@@ -250,7 +261,7 @@ func (e *costEstimator) estimatePlacement(tenant *tenantIndex, operation *apityp
 		collection.SetMapValue(&e.bindingTimes, destination, writes.departureCount)
 	} else {
 		writes.departureCount++
-		if port, exists := tenant.ports.Get(operation.Name); exists {
+		if port != nil {
 			network = e.state.networksByID[port.NetworkID]
 			destination.network = network.Name
 			for _, hostID := range port.ListHostIDs() {

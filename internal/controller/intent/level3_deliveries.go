@@ -14,7 +14,9 @@ const unknownNetworkPrefix = "/"
 
 // appendAffectedNetworks appends the networks that operation may affect. It omits the peers of a deleted network, and the former
 // network of a rule that an earlier operation has put, for which that operation was counted.
-func (e *costEstimator) appendAffectedNetworks(names []networkName, tenant *tenantIndex, operation *apitypes.Operation) []networkName {
+func (e *costEstimator) appendAffectedNetworks(
+	names []networkName, tenant *tenantIndex, operation *apitypes.Operation, target operationTarget,
+) []networkName {
 	addNetwork := func(name string) { names = append(names, networkName{operation.Tenant, name}) }
 	switch kind, _, _ := strings.Cut(operation.Type, "_"); {
 	case operation.Type == apitypes.OperationPortCreate && operation.Port != nil:
@@ -23,15 +25,15 @@ func (e *costEstimator) appendAffectedNetworks(names []networkName, tenant *tena
 	case kind == "port" || kind == "migration":
 		if e.createdPorts[[2]string{operation.Tenant, operation.Name}] {
 			addNetwork(unknownNetworkPrefix + operation.Name)
-		} else if port, exists := tenant.ports.Get(operation.Name); exists {
-			addNetwork(e.state.networksByID[port.NetworkID].Name)
+		} else if target.port != nil {
+			addNetwork(e.state.networksByID[target.port.NetworkID].Name)
 		}
 	case kind == "rule":
 		if operation.Rule != nil {
 			addNetwork(operation.Rule.Network)
 		}
-		if rule := findTargetRule(tenant, operation); rule != nil {
-			addNetwork(e.state.networksByID[rule.NetworkID].Name)
+		if target.rule != nil {
+			addNetwork(e.state.networksByID[target.rule.NetworkID].Name)
 		}
 	case operation.Type == apitypes.OperationNetworkUpdate && operation.Network != nil:
 		addNetwork(operation.Network.Name)
@@ -50,8 +52,11 @@ func (e *costEstimator) estimateDeliveries(names []networkName) int {
 	slices.SortFunc(names, func(a, b networkName) int {
 		return cmp.Or(strings.Compare(a.tenant, b.tenant), strings.Compare(a.network, b.network))
 	})
+	if names = slices.Compact(names); len(names) < 2 { // The widest network does not count.
+		return 0
+	}
 	totalSize, maxSize := 0, 0
-	for _, name := range slices.Compact(names) {
+	for _, name := range names {
 		size := e.estimateSpanSize(name)
 		totalSize, maxSize = totalSize+size, max(maxSize, size)
 	}
