@@ -52,7 +52,7 @@ func StabilizeHeapGoal() {
 		heapGoal.Lock()
 		defer heapGoal.Unlock()
 		if liveSize := readByteCount("/gc/heap/live:bytes"); heapGoal.extensionCount == 0 {
-			debug.SetGCPercent(scheduleCollection(liveSize, heapGoal.history.recordCollection(liveSize)))
+			debug.SetGCPercent(heapGoal.history.recordCollection(liveSize))
 		} else {
 			debug.SetGCPercent(getExtendedPercent(liveSize))
 		}
@@ -75,7 +75,6 @@ func ExtendHeapGoal() (resume func()) {
 		return func() {}
 	}
 	heapGoal.extensionCount++
-	earlyTrigger.Store(0)
 	debug.SetGCPercent(getExtendedPercent(readByteCount("/gc/heap/live:bytes")))
 	return func() {
 		heapGoal.Lock()

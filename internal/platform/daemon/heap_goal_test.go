@@ -39,15 +39,3 @@ func TestGoalAfterAnExtensionIsAboveTheHeap(t *testing.T) {
 	require.InEpsilon(t, currentSize*5/4, liveSize*(100+getResumptionPercent(liveSize, currentSize))/100, 0.01)
 	require.Equal(t, defaultGCPercent, getResumptionPercent(currentSize, currentSize), "a small load must keep the default")
 }
-
-func TestEarlyCollectionPrecedesThatOfTheRuntime(t *testing.T) {
-	require.Zero(t, getEarlyTrigger(largeHeapSize-1))
-	for _, liveSize := range []int64{largeHeapSize, 2 << 30, 64 << 30} {
-		require.Less(t, getEarlyTrigger(liveSize), liveSize+liveSize*distantGCPercent/100*7/10)
-	}
-	defer earlyTrigger.Store(0)
-	require.Equal(t, distantGCPercent, scheduleCollection(largeHeapSize, defaultGCPercent))
-	forcedCount := readByteCount("/gc/cycles/forced:gc-cycles")
-	earlyTrigger.Store(1)
-	require.Eventually(t, func() bool { return readByteCount("/gc/cycles/forced:gc-cycles") > forcedCount }, time.Minute, time.Millisecond)
-}
