@@ -62,6 +62,27 @@ Capturing a snapshot held the lock for 60 to 70 ms ([since shortened](record-sto
 Increments are not free at a restart: the longest chain adds about 1.7 s to a load of 2.5 s, where the longest replay added 1.2 s
 ([restart.md](restart.md)). The faster load more than pays for that. The sections that load on one goroutine each are the likely cause, which was not isolated.
 
+## Latency during a snapshot
+
+One run of `reference --scale 10 --change-rate 5000` had a median of 412 ms during snapshots, against 19 ms otherwise. That was not reproduced, and its cause is unknown.
+The lab counts a change under both `collection` and `snapshot` if both run, so a temporary build of the checker divided that row. These are p50 / p99 in ms, for 30 s on 16 CPUs
+without steal, with 19,950 emulated and 50 real switches, and the replicas' data on tmpfs. The runs are those of [record-storage.md](record-storage.md#when-to-collect).
+
+| Changes during | Early start of collections | The runtime's start |
+| --- | --- | --- |
+| Neither | 15.2 / 61 | 13.3 / 49 |
+| A snapshot, as the lab reports it | 22.5 / 113 | 31.4 / 105 |
+| A snapshot without a collection | 18.7 / 60 | 18.2 / 60 |
+| A snapshot and a collection | 79 / 129 | 66 / 112 |
+| A collection | 51 / 152 | 46 / 125 |
+
+So a snapshot by itself has 1.0 and 1.2 times the usual p99, within the target of 1.5. A collection has 2.5 times, and misses it. Three guesses were wrong:
+
+- **The replicas write theirs at once.** Their indexes were 2,049, 21,397 and 22,975 in one run, and 8,704, 27,374 and 28,450 in the other. Each took 0.4 to 0.8 s for 105 MB.
+- **The encoding takes many cores.** It runs on one goroutine. Only the capture is parallel.
+- **The snapshot's syncs delay those of the log.** On a quiet ext4 disk, a script's `fdatasync` of 2 kB had a p99 of 1.6 and 2.9 ms alone, and 2.0 and 2.9 ms beside 200 synced writes of 1 MiB.
+  Pauses of 20 ms between those writes gained nothing. Deleting the file delayed one sync by 12 to 23 ms. The history's store was not measured by itself.
+
 ## What stands in the way
 
 The history is a third of a snapshot, and changes completely between two. On disk by itself, it would leave both snapshots and increments.
