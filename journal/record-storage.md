@@ -120,5 +120,5 @@ Omitting it would gain another 4 to 12%, but `Batch.MaxCost` counts only the wor
   of the p99s shows little. A mark takes two more cores for a second, and at least one of three replicas was marking for a third of the time.
 - **`reference --scale 10 --change-rate 5000` has a p99 of 556 ms, where the target is 50.** That was one run of 30 s on 16 CPUs without steal, with 50 real switches, no violation, and
   a sixth of its 1,000,000 offered packets/s. The p50 / p99 was 147 / 595 ms during a collection, 412 / 616 during a snapshot, and 19 / 315 otherwise: 1.9 and 2.0 times.
-  Later runs had a p99 of 101 and 125 ms, and [collections, not snapshots](snapshot-increments.md#latency-during-a-snapshot), caused their slow changes. The command is
+  Later runs had a p99 of 101 and 125 ms on tmpfs and 219 ms on disk, and [collections, not snapshots](snapshot-increments.md#latency-during-a-snapshot), caused their slow changes. The command is
   `SCALE=10 scripts/benchmark-enforcement bin out 31 reference+30s+rate=5000+real=50`.

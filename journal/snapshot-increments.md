@@ -83,6 +83,9 @@ So a snapshot by itself has 1.0 and 1.2 times the usual p99, within the target o
 - **The snapshot's syncs delay those of the log.** On a quiet ext4 disk, a script's `fdatasync` of 2 kB had a p99 of 1.6 and 2.9 ms alone, and 2.0 and 2.9 ms beside 200 synced writes of 1 MiB.
   Pauses of 20 ms between those writes gained nothing. Deleting the file delayed one sync by 12 to 23 ms. The history's store was not measured by itself.
 
+A third run, with the runtime's start and the replicas' data on that disk, had 42 / 110 ms during a snapshot, 90 / 268 during a collection, and 37 / 118 otherwise. So snapshots added
+nothing to its p99, but the whole run was slower than on tmpfs: 44 / 219 ms against 16 / 101. Whether the disk or other load on the machine caused that was not isolated.
+
 ## What stands in the way
 
 The history is a third of a snapshot, and changes completely between two. On disk by itself, it would leave both snapshots and increments.
