@@ -172,3 +172,8 @@ An independent check found the narrowed excuses as strict as before or stricter:
 The new excuse was too wide. It dated every observed version before the rollback, so the loss of an unanswered commit of the new history could lead to a
 restore. Until a version is reused, an answered write now dates all higher versions; the case "the new history loses the version" failed without that.
 Of 12 schedules with more outages and rollbacks, all then passed, three with the excuse. With replicas that ignored witnesses in elections, one failed `saved_changes`.
+
+## Open: seed 731211
+
+At ba64e30a, seeds 731001 to 731500 passed. In 2 of 17 repeats, seed 731211 violated `writes_resume`. Two rollbacks of one voter left the other two with different histories, and it
+joining. Refusing writes is correct then, but the oracle has no exemption for it. None was added, because a wider exemption needs an independent check.

@@ -57,6 +57,26 @@ Without steal the medians of small spans halve, but their p99 stays. So steal di
 [The capacity of one machine](region-capacity.md) has a profile at this size, the schedules that were tried, and each later change's gain.
 [The cold start](cold-start.md) has its own entry. [Performance](../docs/performance.md#region) has later runs than the section on recovery below.
 
+## With packed records, the history on disk and one sync
+
+Commit eafd8439, seed 83, 5 minutes, 0.0% steal, 4,996 changes/s, no relays. It **passed** with no violation and no election. The slowest change took 940 ms.
+The limits are the earlier ones.
+
+| Span, hosts | Sent | Version returned | Half of the switches | 90% | **The last** | Limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| up to 10 | 1.4 / 18 | 9.3 / 103 | 9.2 / 228 | 13 / 334 | **13 / 335** | 7.2 / 34 |
+| 11 to 30 | 1.4 / 19 | 9.3 / 104 | 9.2 / 161 | 14 / 345 | **17 / 350** | 10 / 39 |
+| 31 to 100 | 1.6 / 40 | 9.7 / 129 | 9.6 / 97 | 16 / 356 | **26 / 368** | 12 / 40 |
+| 301 to 1,000 | 1.5 / 21 | 9.4 / 110 | 88 / 226 | 136 / 525 | **173 / 593** | 15 / 47 |
+| 1,001 to 4,000 | 1.4 / 22 | 9.3 / 107 | 116 / 243 | 193 / 551 | **248 / 659** | 23 / 58 |
+| more | 1.4 / 28 | 9.5 / 109 | 125 / 271 | 274 / 567 | **375 / 771** | 56 / 117 |
+
+The machine had 15.4 cores in user mode, 10.3 in the kernel and 6.3 idle, while 43 threads waited for one. The replicas used 9.2 and 5.1, and the emulators 4.3 and 4.1.
+
+- **The median of small spans fell by a third, and the p99 did not move.** The replicas need as much CPU time as before. 94% of the slowest 1% spent most of their time in distribution.
+- **Collections still set the tail,** although the state has a quarter of the objects. 18% of the changes overlapped one, and took 191 / 538 ms against 14 / 250. What a replica marks with 10,000 streams was not profiled.
+- **Disk writes rose from about 100 to 444 MiB/s,** and the disk was 62% busy. That is 30 kB for each change and replica. The history's compactions and the end mark's copy of each record are new, and were not measured apart.
+
 ## Smaller sizes
 
 | Span, hosts | Scale 0.25: 7,500 hosts, 0.4% steal | Its limit | Scale 0.5: 15,000 hosts, 2.6% steal |
@@ -98,6 +118,8 @@ Do the emulators' priority and their 6 processors cause their waiting? Four runs
 which outweighed any effect, so the defaults stay. `--switch-nice 0` had a lower p99 (462 against 653) and a higher median (55 against 30) at 8% steal.
 
 ## What stands in the way
+
+This list is of db2d38a. [Capacity](region-capacity.md), [the cold start](cold-start.md) and [the runs on many machines](region-on-machines.md) continue it.
 
 1. **CPU time at scale 1.** Steady load leaves no room for a fault or for steal, as the run at 32% shows. Only fewer messages or more machines change that.
 2. **A replica fault at 15,000 hosts can miss the 2 s bound.** It held with [20 s between faults](region-recovery-runs.md). With 8 s, six faults caused 62,887 resyncs, twice the 30,000 of the switches that had to move, and the slowest change took 3.0 s.
