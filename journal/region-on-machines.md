@@ -98,3 +98,10 @@ From the version to half of the switches takes 4.5 and 4.9 ms with relays, and 1
 and 9 of 859,517 packets were lost without a counted drop. It recovered by itself. Reading the final tables then took two minutes, for an unknown reason.
 The emulators spent 21 cores in the kernel, five times their usual, and 90 of their threads waited. No profile was taken. One guess is the search for source ports, because the hosts of a machine
 share one address and bind it before they connect. The lost packets may be drops of the tunnel device, which the lab does not count. The zone's loss was not run.
+
+## 30,000 real switches
+
+The questions: what does the region cost when every host is a process with its own table, indexes and store? Where does a change's time go then, beside the roofline on the same
+machines, with and without relays? Do the recovery bounds hold when the network itself partitions a zone, loses packets between zones, or all voters lose power?
+
+At scale 0.25, a machine carried 625 switches. A switch of scale 1 has up to 43 MiB, so 60 machines of 32 GiB get 500 each. Nine relays were saturated by their packet rate, so there are 18.
