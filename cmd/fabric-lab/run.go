@@ -69,6 +69,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&config.Profiling.IncludesReplicas, "profile-replicas", false, "write a CPU profile of each replica to the output directory")
 	flags.IntVar(&config.Profiling.SwitchCount, "profile-switches", 0, "write a CPU profile of each of this many switches")
 	flags.BoolVar(&config.Profiling.IncludesLab, "profile-lab", false, "write a CPU profile of this process and of each emulator")
+	flags.DurationVar(&config.Profiling.Interval, "profile-interval", 0, "write a separate CPU profile for each interval of this many whole seconds")
 	flags.DurationVar(&config.Profiling.TraceDuration, "trace-duration", 0,
 		"also write an execution trace of each profiled process, this long and from the middle of the run")
 	flags.StringSliceVar(&config.Addresses, "addresses", nil, "IP address or host name of every machine of a sharded run")

@@ -125,6 +125,7 @@ func Check(h *history.History) *report.Report {
 	)
 	c.checkCompleteness()
 	c.checkCriteria(changes)
+	c.measureTimeline()
 
 	for _, name := range checkNames {
 		r := c.results[name]

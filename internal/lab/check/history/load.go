@@ -43,6 +43,7 @@ type History struct {
 	OverloadDrops   []OverloadDrops
 	Tables          []Table
 	Usages          []Usage
+	CPUSamples      []CPUSample
 	Counters        []Counters
 	Failures        []Failure
 	Memory          []Memory
@@ -179,6 +180,7 @@ func (h *History) addRecords(data []byte, origin time.Duration) error {
 		appendRecord(&h.Usages, record.Usage, origin)
 		appendRecord(&h.Counters, record.Counters, origin)
 		appendRecord(&h.Failures, record.Failure, origin)
+		appendRecord(&h.CPUSamples, record.CPUSample, origin)
 		appendRecord(&h.Memory, record.Memory, origin)
 		appendRecord(&h.BackgroundWork, record.BackgroundWork, origin)
 		appendRecord(&h.UnrecordedCommits, record.UnrecordedCommits, origin)

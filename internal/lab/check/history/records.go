@@ -289,6 +289,13 @@ type Usage struct {
 	ThreadCount    int           `json:"thread_count"`
 }
 
+// A CPUSample is the CPU time that one shard's processes of one role used during about a second.
+type CPUSample struct {
+	Interval
+	Role    string        `json:"role"`
+	CPUTime time.Duration `json:"cpu_ns"`
+}
+
 // A Memory is the resident memory, in bytes, of one shard's running daemons of one role.
 type Memory struct {
 	Elapsed   time.Duration `json:"elapsed_ns"` // Nominal, and equal on all shards.
@@ -345,6 +352,7 @@ type Record struct {
 	OverloadDrops  *OverloadDrops  `json:"overload_drops,omitempty"`
 	Table          *Table          `json:"table,omitempty"`
 	Usage          *Usage          `json:"usage,omitempty"`
+	CPUSample      *CPUSample      `json:"cpu_sample,omitempty"`
 	Counters       *Counters       `json:"counters,omitempty"`
 	Failure        *Failure        `json:"failure,omitempty"`
 	Memory         *Memory         `json:"memory,omitempty"`

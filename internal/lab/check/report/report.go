@@ -150,6 +150,9 @@ type Packets struct {
 	ProbePacketCounts    map[string]map[string]int `json:"probe_packet_counts,omitempty"`
 	EstablishedFlowCount int                       `json:"established_probe_flow_count"`
 	Confirmations        Confirmations             `json:"confirmations"`
+
+	// Timeline has one element for each second of the replay. It is saved as timeline.txt.
+	Timeline []Second `json:"-"`
 }
 
 // Confirmations compare reported latencies with the times at which cached flows changed their verdict.
@@ -239,7 +242,7 @@ func (r *Report) Err() error {
 	return fmt.Errorf("failed checks: %s", strings.Join(failures, ", "))
 }
 
-// Save writes report.json and latency.svg to outputDirectory.
+// Save writes report.json, latency.svg and timeline.txt to outputDirectory.
 func (r *Report) Save(outputDirectory string) error {
 	data, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
@@ -248,5 +251,6 @@ func (r *Report) Save(outputDirectory string) error {
 	return errors.Join(
 		os.WriteFile(filepath.Join(outputDirectory, "report.json"), append(data, '\n'), 0o644),
 		os.WriteFile(filepath.Join(outputDirectory, "latency.svg"), r.renderPlot(), 0o644),
+		os.WriteFile(filepath.Join(outputDirectory, "timeline.txt"), r.renderTimeline(), 0o644),
 	)
 }

@@ -19,6 +19,8 @@ type ProfilingConfig struct {
 	IncludesReplicas, IncludesLab bool
 	// SwitchCount selects the switches of the topology's first real hosts.
 	SwitchCount int
+	// Interval, if positive, replaces that profile with NAME.SECOND.pprof for each interval, so that a restart loses only one.
+	Interval time.Duration
 	// TraceDuration, if positive, adds NAME.trace: an execution trace that starts in the middle of the run.
 	TraceDuration time.Duration
 }
@@ -62,22 +64,37 @@ func (r *run) serveOwnProfiles() (netip.AddrPort, error) {
 }
 
 func (r *run) profileProcess(ctx context.Context, name string, address netip.AddrPort) {
-	savePage := func(delay time.Duration, page, fileName string) {
+	duration := r.workload.Traffic.Duration.Duration()
+	// savePage returns only an error of this machine, because the workload may have killed the process.
+	savePage := func(ctx context.Context, delay time.Duration, page, fileName string) error {
+		if err := clock.SleepUntil(ctx, r.manifest.Origin+delay); err != nil {
+			return err
+		}
+		content, err := readMonitoringPage(ctx, address, "/debug/pprof/"+page)
+		if err != nil {
+			r.printProgress("cannot write %s: %v", fileName, err)
+			return nil
+		}
+		return os.WriteFile(filepath.Join(r.config.OutputDirectory, fileName), content, 0o644)
+	}
+	r.startTask(ctx, func(ctx context.Context) (err error) {
+		interval := r.config.Profiling.Interval
+		if interval <= 0 {
+			return savePage(ctx, 0, formatProfilePage(duration), name+".pprof")
+		}
+		// A profile takes about 0.1 s longer than its interval.
+		for start := time.Duration(0); start < duration && err == nil; start = max(start+interval, clock.Now()-r.manifest.Origin) {
+			err = savePage(ctx, start, formatProfilePage(interval), fmt.Sprintf("%s.%05.1f.pprof", name, start.Seconds()))
+		}
+		return err
+	})
+	if traceDuration := r.config.Profiling.TraceDuration; traceDuration > 0 {
 		r.startTask(ctx, func(ctx context.Context) error {
-			if err := clock.SleepUntil(ctx, r.manifest.Origin+delay); err != nil {
-				return err
-			}
-			content, err := readMonitoringPage(ctx, address, "/debug/pprof/"+page)
-			if err != nil { // The workload may have killed the process.
-				r.printProgress("cannot write %s: %v", fileName, err)
-				return nil
-			}
-			return os.WriteFile(filepath.Join(r.config.OutputDirectory, fileName), content, 0o644)
+			return savePage(ctx, duration/2, fmt.Sprintf("trace?seconds=%f", min(traceDuration, duration/2).Seconds()), name+".trace")
 		})
 	}
-	duration := r.workload.Traffic.Duration.Duration()
-	savePage(0, fmt.Sprintf("profile?seconds=%d", max(1, int(duration.Seconds()))), name+".pprof")
-	if traceDuration := r.config.Profiling.TraceDuration; traceDuration > 0 {
-		savePage(duration/2, fmt.Sprintf("trace?seconds=%f", min(traceDuration, duration/2).Seconds()), name+".trace")
-	}
+}
+
+func formatProfilePage(duration time.Duration) string {
+	return fmt.Sprintf("profile?seconds=%d", max(1, int(duration.Seconds())))
 }

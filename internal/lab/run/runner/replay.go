@@ -83,6 +83,7 @@ func (r *run) replayWorkload(ctx context.Context) error {
 	r.startPeriodicTask(ctx, sampleInterval, r.overflows.recordOverflows)
 	r.monitorReplicas(ctx)
 	r.monitorMemory(ctx)
+	r.startTask(ctx, func(ctx context.Context) error { return r.usage.recordSamples(ctx, origin) })
 	if err := r.startProfiles(ctx); err != nil {
 		return err
 	}

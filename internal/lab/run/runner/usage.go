@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"context"
 	"errors"
 	"os"
 	"sync"
@@ -72,6 +73,32 @@ func (monitor *usageMonitor) endPeriod() {
 		if readSize(getPID(node), usage) == nil {
 			monitor.writer.AddRecord(history.Record{Usage: usage})
 		}
+	}
+}
+
+// recordSamples records a history.CPUSample of each role for each sampleInterval from origin. It omits the last interval of a
+// process that is killed.
+func (monitor *usageMonitor) recordSamples(ctx context.Context, origin time.Duration) error {
+	var startTime time.Duration
+	cpuTimes := map[int]time.Duration{} // By process id.
+	for sampleTime := origin; ; sampleTime += sampleInterval {
+		if err := clock.SleepUntil(ctx, sampleTime); err != nil {
+			return err
+		}
+		endTime, increases := clock.Now(), map[string]time.Duration{}
+		for node, usage := range monitor.usages { // Neither the map nor the roles change.
+			pid := getPID(node)
+			cpuTime := readCPUTime(pid)
+			increases[usage.Role] += max(cpuTime-cpuTimes[pid], 0)
+			cpuTimes[pid] = cpuTime
+		}
+		for role, increase := range increases {
+			if sampleTime > origin {
+				sample := history.CPUSample{Interval: history.Interval{Start: startTime, End: endTime}, Role: role, CPUTime: increase}
+				monitor.writer.AddRecord(history.Record{CPUSample: &sample})
+			}
+		}
+		startTime = endTime
 	}
 }
 
