@@ -62,3 +62,20 @@ How to overlap the syncs, for 600 bytes on ext4 and a virtio disk. Three writers
 | `sync_file_range` starts the mark's write, and its sync follows the log's | 614 |
 | An `O_DIRECT` write of the mark first, and its sync after the log's | 746 |
 | **`sync_file_range`, and a goroutine syncs** | **535** |
+
+## 444 MiB/s of writes that the disk never saw
+
+With the mirror, the lab reported 444 MiB/s for three replicas at 5,000 changes/s, up from 100. Pebble's compactions were the first suspect, and were wrong:
+they write under 1 kB for a change.
+
+The lab reads `write_bytes` of `/proc/PID/io`, which grows by a whole folio whenever a clean one is dirtied. On ext4, a write creates folios as large as itself.
+So each record counted the 128 KiB with which the mirror was created, and the 256 KiB of zeros ahead of the log. A script overwrote 1 kB and synced it 1,000 times, in two rounds:
+
+| The file's cache came from | `write_bytes` for each | Device's sectors for each, median | Median time, µs | CPU time, µs |
+| --- | --- | --- | --- | --- |
+| One write of 256 KiB | 262,144 | 4,096 bytes | 306, 299 | 301, 284 |
+| Writes of 4 KiB (now the log) | 4,096 | 4,096 bytes | 272, 280 | 241, 248 |
+| `FADV_DONTNEED` and `FADV_WILLNEED` (now the mirror) | 4,096 | 4,096 bytes | 241, 232 | 227, 214 |
+
+The device wrote the same in each case, so **most of the drop in that figure is accounting, and no gain.** The real gain is 20 to 70 µs for each of a commit's two syncs, presumably because
+the kernel no longer walks the 64 blocks of a folio. A file system that tracks no blocks within a folio would have written all of it.

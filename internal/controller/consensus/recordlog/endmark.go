@@ -123,8 +123,17 @@ func (l *Log) prepareEndMark() error {
 		}
 	}
 	var err error
-	l.markFile, err = os.OpenFile(l.getEndMarkPath(), os.O_WRONLY, 0)
+	if l.markFile, err = os.OpenFile(l.getEndMarkPath(), os.O_WRONLY, 0); err == nil {
+		splitCachedFolios(l.markFile)
+	}
 	return err
+}
+
+// splitCachedFolios replaces the large folios that writing or reading all of file has left in the page cache with single pages.
+// A failure only costs time. See zeros.
+func splitCachedFolios(file *os.File) {
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_WILLNEED)
 }
 
 // writeEndMark must follow the sync of the last record. Otherwise a power loss could leave the mark ahead of the log.

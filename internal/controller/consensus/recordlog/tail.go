@@ -20,7 +20,12 @@ const (
 	maxSegmentHeaderSize = sectorSize
 )
 
-var zeros [256 << 10]byte
+// reservationSize is how far reserveSpace writes ahead.
+const reservationSize = 256 << 10
+
+// zeros has one page. A larger write would create a folio of its own size in the page cache, which each later sync processes, and
+// counts as written, whole. See journal/log-end-mark.md.
+var zeros [4 << 10]byte
 
 // A tailFile is a second descriptor of the segment to which the library appends.
 type tailFile struct {
@@ -109,7 +114,12 @@ func (t *tailFile) reserveSpace(envelopeSize int) error {
 	if t.writtenSize >= min(t.usedSize, wal.SegmentSizeBytes) {
 		return nil
 	}
-	count, err := t.WriteAt(zeros[:min(int64(len(zeros)), wal.SegmentSizeBytes-t.writtenSize)], t.writtenSize)
-	t.writtenSize += int64(count)
-	return err
+	const pageSize = int64(len(zeros))
+	for end := min(t.writtenSize+reservationSize, wal.SegmentSizeBytes); t.writtenSize < end; {
+		count, err := t.WriteAt(zeros[:min(pageSize-t.writtenSize%pageSize, end-t.writtenSize)], t.writtenSize)
+		if t.writtenSize += int64(count); err != nil {
+			return err
+		}
+	}
+	return nil
 }
