@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -87,6 +88,9 @@ func (r *run) profileProcess(ctx context.Context, name string, address netip.Add
 			err = savePage(ctx, start, formatProfilePage(interval), fmt.Sprintf("%s.%05.1f.pprof", name, start.Seconds()))
 		}
 		return err
+	})
+	r.startTask(ctx, func(ctx context.Context) error {
+		return errors.Join(savePage(ctx, 0, "allocs", name+".start.heap"), savePage(ctx, duration, "allocs", name+".end.heap"))
 	})
 	if traceDuration := r.config.Profiling.TraceDuration; traceDuration > 0 {
 		r.startTask(ctx, func(ctx context.Context) error {
