@@ -91,4 +91,27 @@ Each survivor had counted its new streams, but still had the old counts of the o
 
 The Hellos named the right replica. The test in `placement` had missed both causes, because its replicas all saw a failure at the same instant.
 
-Not changed: a handover of more than 6,000 switches lasts longer than 3 s, and the stopping replica can be the target of redirects until its reports end.
+A handover of more than 6,000 switches lasts longer than 3 s, so the stopping replica became the target of redirects until its reports ended. It now reports that it is stopping.
+
+## A slow replica
+
+On [25 VMs with nine relays](region-on-machines.md#both-layouts-at-30000-hosts), one relay served the last switch of every change in the slowest 1%. Its steal did not single it out,
+so the signal is the result itself: the time that its deltas spend in queues, in the scheduler and on the way.
+
+| Option | Verdict |
+| --- | --- |
+| Weights that all replicas compute from all delays | Not built. Their views differ by a report, so two can each take the other for slower, and every share moves with every sample. |
+| A switch leaves a replica that is slow for it | Not built. It cannot tell a slow replica from a wide change, and all would leave at once. |
+| **The slow replica lowers the capacity that it already reports, and sheds the excess** | Chosen. One replica decides, only its switches move, and the others' planners need no new rule. |
+
+The simulation gives each relay 3,333 switches and a delay in proportion to their number. Each sample varies by a factor of two either way, and a tenth are five times as long.
+
+| Rule | Redirects in two hours, two equal relays | With one of two five times as slow, after the first 35 s |
+| --- | --- | --- |
+| The ratio of the medians of 16 samples exceeds 1.5 | 20,606 | 7,480 |
+| **17 of 20 ratios exceed 1.5** | 0, also with 3 and 9 relays | 2,921 |
+
+One of nine relays that is five times as slow keeps 833 switches after 35 s, with 1.14 times the others' delay, and causes 144 redirects in the next two hours.
+With two or three relays, the ratio is 1.7 and 2.0 at that time, because the noise hides it.
+
+The cost: a relay that is slow whatever its load keeps an eighth of a share, to measure its delay. The widest changes still wait for those switches.

@@ -167,9 +167,12 @@ type Report struct {
 	StreamCapacity      uint32   `protobuf:"varint,16,opt,name=stream_capacity,json=streamCapacity,proto3" json:"stream_capacity,omitempty"`
 	CongestedNetworkIds []uint64 `protobuf:"varint,17,rep,packed,name=congested_network_ids,json=congestedNetworkIds,proto3" json:"congested_network_ids,omitempty"`
 	// Those that are new to the sender, or all of them if complete is set.
-	Refutations   []*Refutation `protobuf:"bytes,18,rep,name=refutations,proto3" json:"refutations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refutations []*Refutation `protobuf:"bytes,18,rep,name=refutations,proto3" json:"refutations,omitempty"`
+	// In a broadcast: the sender hands its switches over, and the mean time that its recent deltas spent in queues, or 0.
+	IsStopping                bool   `protobuf:"varint,19,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	DeliveryDelayMicroseconds uint32 `protobuf:"varint,20,opt,name=delivery_delay_microseconds,json=deliveryDelayMicroseconds,proto3" json:"delivery_delay_microseconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -326,6 +329,20 @@ func (x *Report) GetRefutations() []*Refutation {
 		return x.Refutations
 	}
 	return nil
+}
+
+func (x *Report) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
+func (x *Report) GetDeliveryDelayMicroseconds() uint32 {
+	if x != nil {
+		return x.DeliveryDelayMicroseconds
+	}
+	return 0
 }
 
 // A Refutation says that the host enrolled again with version, which declares that its process of that time has stopped.
@@ -665,10 +682,12 @@ type ForwardedStatus struct {
 	SilenceMilliseconds uint32 `protobuf:"varint,1,opt,name=silence_milliseconds,json=silenceMilliseconds,proto3" json:"silence_milliseconds,omitempty"`
 	IdleMilliseconds    uint32 `protobuf:"varint,2,opt,name=idle_milliseconds,json=idleMilliseconds,proto3" json:"idle_milliseconds,omitempty"`
 	// As in its last broadcast.
-	IsLagging      bool   `protobuf:"varint,3,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
-	StreamCapacity uint32 `protobuf:"varint,4,opt,name=stream_capacity,json=streamCapacity,proto3" json:"stream_capacity,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsLagging                 bool   `protobuf:"varint,3,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	StreamCapacity            uint32 `protobuf:"varint,4,opt,name=stream_capacity,json=streamCapacity,proto3" json:"stream_capacity,omitempty"`
+	IsStopping                bool   `protobuf:"varint,5,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	DeliveryDelayMicroseconds uint32 `protobuf:"varint,6,opt,name=delivery_delay_microseconds,json=deliveryDelayMicroseconds,proto3" json:"delivery_delay_microseconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *ForwardedStatus) Reset() {
@@ -725,6 +744,20 @@ func (x *ForwardedStatus) GetIsLagging() bool {
 func (x *ForwardedStatus) GetStreamCapacity() uint32 {
 	if x != nil {
 		return x.StreamCapacity
+	}
+	return 0
+}
+
+func (x *ForwardedStatus) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
+func (x *ForwardedStatus) GetDeliveryDelayMicroseconds() uint32 {
+	if x != nil {
+		return x.DeliveryDelayMicroseconds
 	}
 	return 0
 }
@@ -944,7 +977,7 @@ var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescrip
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
-	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\x8d\x06\n" +
+	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xee\x06\n" +
 	"\x06Report\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\x12\x1a\n" +
@@ -966,7 +999,10 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"is_lagging\x18\x0f \x01(\bR\tisLagging\x12'\n" +
 	"\x0fstream_capacity\x18\x10 \x01(\rR\x0estreamCapacity\x122\n" +
 	"\x15congested_network_ids\x18\x11 \x03(\x04R\x13congestedNetworkIds\x12@\n" +
-	"\vrefutations\x18\x12 \x03(\v2\x1e.fabric.enforcement.RefutationR\vrefutations\"^\n" +
+	"\vrefutations\x18\x12 \x03(\v2\x1e.fabric.enforcement.RefutationR\vrefutations\x12\x1f\n" +
+	"\vis_stopping\x18\x13 \x01(\bR\n" +
+	"isStopping\x12>\n" +
+	"\x1bdelivery_delay_microseconds\x18\x14 \x01(\rR\x19deliveryDelayMicroseconds\"^\n" +
 	"\n" +
 	"Refutation\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x1d\n" +
@@ -994,13 +1030,16 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\astreams\x18\x02 \x03(\v2\x1a.fabric.enforcement.StreamR\astreams\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1c\n" +
 	"\tsuspended\x18\x04 \x01(\bR\tsuspended\x12;\n" +
-	"\x06status\x18\x05 \x01(\v2#.fabric.enforcement.ForwardedStatusR\x06status\"\xb9\x01\n" +
+	"\x06status\x18\x05 \x01(\v2#.fabric.enforcement.ForwardedStatusR\x06status\"\x9a\x02\n" +
 	"\x0fForwardedStatus\x121\n" +
 	"\x14silence_milliseconds\x18\x01 \x01(\rR\x13silenceMilliseconds\x12+\n" +
 	"\x11idle_milliseconds\x18\x02 \x01(\rR\x10idleMilliseconds\x12\x1d\n" +
 	"\n" +
 	"is_lagging\x18\x03 \x01(\bR\tisLagging\x12'\n" +
-	"\x0fstream_capacity\x18\x04 \x01(\rR\x0estreamCapacity\"L\n" +
+	"\x0fstream_capacity\x18\x04 \x01(\rR\x0estreamCapacity\x12\x1f\n" +
+	"\vis_stopping\x18\x05 \x01(\bR\n" +
+	"isStopping\x12>\n" +
+	"\x1bdelivery_delay_microseconds\x18\x06 \x01(\rR\x19deliveryDelayMicroseconds\"L\n" +
 	"\x05Floor\x12)\n" +
 	"\x10membership_index\x18\x01 \x01(\x04R\x0fmembershipIndex\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb2\x04\n" +

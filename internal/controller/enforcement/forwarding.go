@@ -59,6 +59,7 @@ func (t *Tracker) getForwardedStatus(table *streamTable) *ForwardedStatus {
 	return &ForwardedStatus{
 		SilenceMilliseconds: getAge(table.lastReportTime), IdleMilliseconds: getAge(table.lastAdvanceTime),
 		IsLagging: table.IsLagging, StreamCapacity: uint32(table.StreamCapacity),
+		IsStopping: table.IsStopping, DeliveryDelayMicroseconds: uint32(table.DeliveryDelay.Microseconds()),
 	}
 }
 
@@ -72,7 +73,7 @@ func (t *Tracker) mergeForwardedStreams(forwarded *ForwardedStreams) {
 		t.mergeStreams(source, forwarded.Streams, forwarded.Complete)
 		if status := forwarded.Status; status != nil {
 			t.streams[source].forwardedStatus = status
-			t.streams[source].Condition = Condition{IsLagging: status.IsLagging, StreamCapacity: int(status.StreamCapacity)}
+			t.streams[source].Condition = decodeCondition(status, nil)
 		}
 	}
 }

@@ -22,11 +22,28 @@ func (table *streamTable) getSilence(now time.Time) (withoutReports, withoutAckn
 
 // A Condition is what a replica reports about itself.
 type Condition struct {
-	IsLagging bool
-	// StreamCapacity is the most streams that it admits, or 0 if that is unknown.
+	IsLagging, IsStopping bool
+	// StreamCapacity is the most streams that other replicas should redirect to it, or 0 if that is unknown.
 	StreamCapacity int
+	// DeliveryDelay is the mean time that its recent deltas spent in queues, or 0 if that is unknown.
+	DeliveryDelay time.Duration
 	// CongestedNetworkIDs is immutable.
 	CongestedNetworkIDs []uint64
+}
+
+// A conditionMessage is a Report or a ForwardedStatus.
+type conditionMessage interface {
+	GetIsLagging() bool
+	GetIsStopping() bool
+	GetStreamCapacity() uint32
+	GetDeliveryDelayMicroseconds() uint32
+}
+
+func decodeCondition(message conditionMessage, congestedNetworkIDs []uint64) Condition {
+	return Condition{
+		IsLagging: message.GetIsLagging(), IsStopping: message.GetIsStopping(), StreamCapacity: int(message.GetStreamCapacity()),
+		DeliveryDelay: time.Duration(message.GetDeliveryDelayMicroseconds()) * time.Microsecond, CongestedNetworkIDs: congestedNetworkIDs,
+	}
 }
 
 // A Load describes the switches of one replica.

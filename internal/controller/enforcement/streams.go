@@ -173,7 +173,7 @@ func (t *Tracker) mergeDirectStreams(replicaName string, report *Report) {
 	wasActive := t.isActive(source)
 	t.mergeStreams(source, report.Streams, report.Complete)
 	if isBroadcast := report.QueryId == 0 && report.ReplyId == 0 && report.MissingVersion == 0 && report.Page == nil; isBroadcast {
-		t.streams[source].Condition = Condition{report.IsLagging, int(report.StreamCapacity), report.CongestedNetworkIds}
+		t.streams[source].Condition = decodeCondition(report, report.CongestedNetworkIds)
 	}
 	if report.Complete || !wasActive {
 		streams := slices.Collect(maps.Values(t.streams[source].byHostID))

@@ -1,7 +1,8 @@
 // Package placement decides which switches a replica redirects, and to which other replica. It does no I/O.
 //
 // Each replica plans for its own streams. Relays balance among themselves, and so do voters while no relay runs. Otherwise a voter
-// gives all of its switches to the relays that have room. See journal/placement.md.
+// gives all of its switches to the relays that have room. A replica that is slower than its peers limits its own share.
+// See journal/placement.md.
 //
 // Invariants:
 //   - A replica's failure and recovery move only the switches that left it, and ask each of them once.
@@ -12,6 +13,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -39,13 +41,26 @@ type Replica struct {
 	// Address is that for switches.
 	Address                       string
 	IsRelay, IsRunning, IsLagging bool
-	// StreamCapacity is 0 if it is unknown.
+	// IsStopping is set while the replica hands its switches over.
+	IsStopping bool
+	// StreamCapacity is 0 if it is unknown. It includes the replica's result of GetStreamLimit.
 	StreamCount, StreamCapacity int
+	// DeliveryDelay is the mean time that its deltas of the last interval spent in queues, or 0 if that is unknown.
+	DeliveryDelay time.Duration
 }
 
-func (r Replica) hasRoom() bool {
-	return r.IsRunning && (r.StreamCapacity == 0 || r.StreamCount < r.StreamCapacity-r.StreamCapacity/headroomDivisor)
+// getFreeCapacity returns how many more streams may be redirected to the replica. The result can be negative.
+func (r Replica) getFreeCapacity() int {
+	switch {
+	case !r.IsRunning || r.IsStopping:
+		return 0
+	case r.StreamCapacity == 0:
+		return math.MaxInt
+	}
+	return r.StreamCapacity - r.StreamCapacity/headroomDivisor - r.StreamCount
 }
+
+func (r Replica) hasRoom() bool { return r.getFreeCapacity() > 0 }
 
 // A View holds the members at one instant.
 type View struct {
@@ -85,6 +100,7 @@ type Planner[S Stream] struct {
 	// localOutage takes the local replica for running while it hears any peer.
 	localOutage outageDetector
 	pacer[S]
+	speedLimiter
 }
 
 // PlanRedirects returns the streams to redirect now, by the address of their target. It calls listStreams only if some may move.
@@ -92,18 +108,21 @@ func (p *Planner[S]) PlanRedirects(now time.Time, view View, listStreams func() 
 	p.observePeers(now, view)
 	isLagging, isOverloaded := p.classifyLag(now, view)
 	quota := p.updateQuota(now, isOverloaded)
+	listRunning := func(isRelay bool) []Replica {
+		return slices.DeleteFunc(slices.Clone(view.Peers), func(peer Replica) bool { return !peer.IsRunning || peer.IsRelay != isRelay })
+	}
+	peers := listRunning(view.Local.IsRelay)
+	p.updateStreamLimit(now, view.Local, peers)
 	// Right after a failure, the counts lack the switches that have yet to fail over.
 	if isLagging || quota == 0 || view.Local.StreamCount == 0 || now.Sub(p.failureTime) < failureDetectionDelay {
 		return nil
 	}
-	listRunning := func(isRelay bool) []Replica {
-		return slices.DeleteFunc(slices.Clone(view.Peers), func(peer Replica) bool { return !peer.IsRunning || peer.IsRelay != isRelay })
-	}
 	p.planned = nil
 	if relays := listRunning(true); len(relays) > 0 && !view.Local.IsRelay {
 		p.planEvacuation(now, relays, quota, listStreams)
+	} else if p.isShedding {
+		p.planEvacuation(now, peers, min(quota, view.Local.StreamCount-p.streamLimit-p.pendingCount), listStreams)
 	} else {
-		peers := listRunning(view.Local.IsRelay)
 		p.planBalance(now, view.Local, peers, min(quota, max(1, 2*maxRedirectCount/max(len(peers), 1))), listStreams)
 	}
 	return p.planned
@@ -138,12 +157,15 @@ func (p *Planner[S]) observePeers(now time.Time, view View) {
 // classifyLag reports whether any replica lags, and whether any does so without a recent outage that explains it.
 func (p *Planner[S]) classifyLag(now time.Time, view View) (isLagging, isOverloaded bool) {
 	for _, peer := range view.Peers {
-		isRecovering := p.peers[peer.Address].detectRecovery(now, peer.IsRunning)
+		history := p.peers[peer.Address]
+		isRecovering := history.detectRecovery(now, peer.IsRunning && !peer.IsStopping)
+		p.recordOutage(history.getChangeTime())
 		if peer.IsRunning && peer.IsLagging {
 			isLagging, isOverloaded = true, isOverloaded || !isRecovering
 		}
 	}
 	isRecovering := p.localOutage.detectRecovery(now, slices.ContainsFunc(view.Peers, func(peer Replica) bool { return peer.IsRunning }))
+	p.recordOutage(p.localOutage.getChangeTime())
 	return isLagging || view.Local.IsLagging, isOverloaded || view.Local.IsLagging && !isRecovering
 }
 
@@ -158,19 +180,19 @@ func (p *Planner[S]) findDisplacement(stream S) string {
 
 func compareStreamCounts(a, b Replica) int { return cmp.Compare(a.StreamCount, b.StreamCount) }
 
-// planEvacuation gives each stream to the relay that has the fewest.
-func (p *Planner[S]) planEvacuation(now time.Time, relays []Replica, quota int, listStreams func() []S) {
-	if !slices.ContainsFunc(relays, Replica.hasRoom) {
+// planEvacuation gives each of at most quota streams to the one of targets that has the fewest.
+func (p *Planner[S]) planEvacuation(now time.Time, targets []Replica, quota int, listStreams func() []S) {
+	if quota <= 0 || !slices.ContainsFunc(targets, Replica.hasRoom) {
 		return
 	}
 	for _, stream := range listStreams() {
-		if relays = slices.DeleteFunc(relays, func(relay Replica) bool { return !relay.hasRoom() }); quota == 0 || len(relays) == 0 {
+		if targets = slices.DeleteFunc(targets, func(target Replica) bool { return !target.hasRoom() }); quota == 0 || len(targets) == 0 {
 			return
 		}
 		if p.mayRedirect(stream) || p.mayRepeatFirstRedirect(stream) {
-			slices.SortFunc(relays, compareStreamCounts)
-			p.addRedirect(now, stream, relays[0].Address)
-			relays[0].StreamCount, quota = relays[0].StreamCount+1, quota-1
+			slices.SortFunc(targets, compareStreamCounts)
+			p.addRedirect(now, stream, targets[0].Address)
+			targets[0].StreamCount, quota = targets[0].StreamCount+1, quota-1
 		}
 	}
 }
@@ -181,7 +203,7 @@ func (p *Planner[S]) planBalance(now time.Time, local Replica, peers []Replica, 
 	for _, peer := range peers {
 		totalCount += peer.StreamCount
 	}
-	meanCount := totalCount / (len(peers) + 1)
+	meanCount, sourceCount := totalCount/(len(peers)+1), len(peers)
 	peers = slices.DeleteFunc(peers, func(peer Replica) bool { return !p.peers[peer.Address].hasLastingDeficit(now) || !peer.hasRoom() })
 	if len(peers) == 0 {
 		return
@@ -207,7 +229,9 @@ func (p *Planner[S]) planBalance(now time.Time, local Replica, peers []Replica, 
 		}
 		deficit -= 2 * p.pendingCount
 		if len(p.planned) == 0 && deficit > getTolerance(local.StreamCount) && now.Sub(history.failureTime) >= recoveryPeriod {
-			count := min(len(residents), quota, 1+deficit/redirectDivisor, residentCount-meanCount-p.pendingCount)
+			// All other replicas fill the peer at once, and their redirects take more than one interval.
+			count := min(len(residents), quota, 1+deficit/redirectDivisor, residentCount-meanCount-p.pendingCount,
+				1+peer.getFreeCapacity()/(2*sourceCount))
 			for _, stream := range residents[:max(0, count)] {
 				p.addRedirect(now, stream, peer.Address)
 			}
@@ -220,7 +244,8 @@ func (p *Planner[S]) planBalance(now time.Time, local Replica, peers []Replica, 
 func (p *Planner[S]) planReturns(now time.Time, localCount int, peers []Replica, displaced []S) {
 	localCount -= 2 * p.pendingCount
 	for _, stream := range displaced {
-		if slices.SortStableFunc(peers, compareStreamCounts); localCount-peers[0].StreamCount < 2 {
+		peers = slices.DeleteFunc(peers, func(peer Replica) bool { return !peer.hasRoom() })
+		if slices.SortStableFunc(peers, compareStreamCounts); len(peers) == 0 || localCount-peers[0].StreamCount < 2 {
 			return
 		}
 		p.addRedirect(now, stream, peers[0].Address)

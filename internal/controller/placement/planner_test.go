@@ -31,6 +31,8 @@ type testReplica struct {
 	Replica
 	planner Planner[*testStream]
 	streams []*testStream
+	// getDelay, if set, returns the delivery delay for a number of streams.
+	getDelay func(streamCount int) time.Duration
 }
 
 // A fleet advances in steps of Interval, in which each redirect completes.
@@ -82,7 +84,11 @@ func (f *fleet) advance(duration time.Duration) {
 		var replicas []Replica
 		for _, replica := range f.replicas {
 			replica.StreamCount = len(replica.streams)
-			replicas = append(replicas, replica.Replica)
+			reported := replica.Replica
+			if replica.getDelay != nil {
+				reported.StreamCapacity, reported.DeliveryDelay = replica.planner.GetStreamLimit(), replica.getDelay(replica.StreamCount)
+			}
+			replicas = append(replicas, reported)
 		}
 		for index, replica := range f.replicas {
 			if replica.IsRunning {

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -54,17 +55,42 @@ func (r *Reconciler) announceReplicas(announced *protocol.ReplicaList) *protocol
 }
 
 // balanceState belongs to the maintenance goroutine.
-type balanceState = placement.Planner[*session]
+type balanceState struct {
+	placement.Planner[*session]
+	deliveryDelay time.Duration // Of the last placement.Interval.
+}
+
+// getStreamCapacity returns the most streams that the replica's descriptors and speed allow.
+func (r *Reconciler) getStreamCapacity() int {
+	capacity := r.acceptor.GetStreamCapacity()
+	return min(capacity, cmp.Or(r.balance.GetStreamLimit(), capacity))
+}
+
+// measureDeliveryDelay returns the mean delay of the deltas that were acknowledged since the last call, or 0 if there were none.
+func (r *Reconciler) measureDeliveryDelay() time.Duration {
+	var total delaySum
+	for d := range r.lockEachShard() {
+		delays := &d.scheduler.deliveryDelays
+		total, *delays = delaySum{total.duration + delays.duration, total.count + delays.count}, delaySum{}
+	}
+	if total.count == 0 {
+		return 0
+	}
+	return max(total.duration/time.Duration(total.count), time.Microsecond)
+}
 
 // rebalance sends the redirects that the planner selects. Each switch keeps its stream until the target can take over.
 func (r *Reconciler) rebalance() {
+	r.balance.deliveryDelay = r.measureDeliveryDelay()
+	r.metrics.deliveryDelay.Set(r.balance.deliveryDelay.Seconds())
+	r.metrics.streamLimit.Set(float64(r.balance.GetStreamLimit()))
 	now, addresses := time.Now(), r.config.Source.ListSwitchAddresses()
 	loads := r.config.Tracker.ListLoads(now.Add(-r.getFailoverDelay()))
 	describeReplica := func(name string) placement.Replica {
 		load, isRunning := loads[name]
 		return placement.Replica{
 			Address: addresses[name], IsRelay: r.config.Tracker.IsRelay(name), IsRunning: isRunning, IsLagging: load.IsLagging,
-			StreamCount: load.StreamCount, StreamCapacity: load.StreamCapacity,
+			StreamCount: load.StreamCount, StreamCapacity: load.StreamCapacity, IsStopping: load.IsStopping, DeliveryDelay: load.DeliveryDelay,
 		}
 	}
 	view := placement.View{Local: describeReplica(enforcement.LocalReplica)}
@@ -77,7 +103,13 @@ func (r *Reconciler) rebalance() {
 		}
 	}
 	listSessions := func() []*session { return r.selectSessions(math.MaxInt32, func(*session) bool { return true }) }
-	for address, sessions := range r.balance.PlanRedirects(now, view, listSessions) {
+	previousLimit := r.balance.GetStreamLimit()
+	redirects := r.balance.PlanRedirects(now, view, listSessions)
+	if limit := r.balance.GetStreamLimit(); limit != previousLimit {
+		r.config.Logger.Info("changed the limit of switches for this replica's speed", "limit", limit, "switches", view.Local.StreamCount,
+			"delivery_delay", r.balance.deliveryDelay)
+	}
+	for address, sessions := range redirects {
 		r.metrics.redirects.Add(float64(len(sessions)))
 		broadcastMessage(sessions, &protocol.ReplicaMessage{PreferredAddress: address})
 	}

@@ -35,7 +35,8 @@ func (r *Reconciler) IsClusterLagging() bool { return r.isClusterLagging.Load() 
 func (r *Reconciler) updateLag() {
 	hasLagged, peerCount := r.hasLagged(), 0
 	r.config.Tracker.SetCondition(enforcement.Condition{
-		IsLagging: hasLagged, StreamCapacity: r.acceptor.GetStreamCapacity(), CongestedNetworkIDs: r.listCongestedNetworks(),
+		IsLagging: hasLagged, IsStopping: r.isStopping.Load(), StreamCapacity: r.getStreamCapacity(),
+		DeliveryDelay: r.balance.deliveryDelay, CongestedNetworkIDs: r.listCongestedNetworks(),
 	})
 	r.relayCongestion.Store(new(r.config.Tracker.FindCongestedNetworks()))
 	isShared := hasLagged && !r.isIsolated.Load()

@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	switches, standbys                                           prometheus.Gauge
+	switches, standbys, streamLimit, deliveryDelay               prometheus.Gauge
 	sentMessages, receivedMessages                               prometheus.Counter
 	deltas, deltaBytes, acknowledgments                          prometheus.Counter
 	resyncs, resyncEntries, resyncSentBytes, resyncReceivedBytes prometheus.Counter
@@ -25,6 +25,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		standbys: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "fabric_reconciler_standby_connections", Help: "Switches that are ready to fail over to this replica without a handshake.",
+		}),
+		streamLimit: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "fabric_reconciler_switch_limit", Help: "Switches to which this replica limits itself because it is slower than the others, or 0.",
+		}),
+		deliveryDelay: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "fabric_reconciler_delivery_delay_seconds", Help: "Mean time that the deltas of the last 250 ms spent in queues.",
 		}),
 		sentMessages:     newCounter("fabric_reconciler_sent_messages_total", "Messages of all kinds sent to switches."),
 		receivedMessages: newCounter("fabric_reconciler_received_messages_total", "Messages of all kinds received from switches."),

@@ -29,6 +29,8 @@ const (
 	// Slow switches share a window only if their last round trips are within a factor of two, or all above 16 times slowTierUnit.
 	slowTierCount = 6
 	slowTierUnit  = 250 * time.Millisecond
+	// maxDelaySample keeps a switch that was paused from dominating the mean delivery delay.
+	maxDelaySample = 2 * time.Second
 )
 
 // Narrow deltas tolerate more queueing, so under contention the wide window shrinks first.
@@ -49,6 +51,13 @@ type scheduler struct {
 	signal                   chan struct{}
 	retryTimer               *time.Timer
 	retryTime                time.Time
+	// deliveryDelays has the time from each request to its acknowledgment, less the switch's shortest round trip.
+	deliveryDelays delaySum
+}
+
+type delaySum struct {
+	duration time.Duration
+	count    int
 }
 
 // A slowTier paces the slow switches of similar round trips.
@@ -226,6 +235,10 @@ func (c *scheduler) completeDelta(s *session, now time.Time) {
 		s.slot.discardSample()
 	} else {
 		s.slot.recordAcknowledgment(now)
+	}
+	if !isResync && !hasSlowDisk {
+		c.deliveryDelays.duration += min(s.slot.waitDuration+max(0, now.Sub(s.slot.startTime)-s.slot.minRoundTrip), maxDelaySample)
+		c.deliveryDelays.count++
 	}
 	s.isInFlight = false
 	for class := range classCount {
