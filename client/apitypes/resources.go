@@ -120,6 +120,7 @@ type Rule struct {
 	ICMPType      *int   `json:"icmp_type,omitzero" doc:"0 to 255, for icmp."`
 	ICMPCode      *int   `json:"icmp_code,omitzero" doc:"0 to 255. Requires icmp_type."`
 	AddressFamily string `json:"address_family,omitempty" doc:"Absent means ipv4, the only supported family."`
+	Log           bool   `json:"log,omitzero" doc:"Switches write the flows that this rule decides to their flow logs."`
 	ID            uint64 `json:"id,omitzero" readOnly:"true"`
 	Version       uint64 `json:"version,omitzero" readOnly:"true"`
 }

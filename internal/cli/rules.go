@@ -230,6 +230,7 @@ func (a *application) newRulePutCommand() *cobra.Command {
 	flags.StringVar(&input.icmpType, "icmp-type", "", "ICMP `type`, 0 to 255")
 	flags.StringVar(&input.icmpCode, "icmp-code", "", "ICMP `code`, 0 to 255; requires --icmp-type")
 	flags.StringVar(&input.ports, "ports", "", "destination port `range` for tcp, udp or sctp: PORT or MIN-MAX")
+	flags.BoolVar(&rule.Log, "log", false, "write the flows that the rule decides to the switches' flow logs")
 	markFlagsRequired(command, "network", "direction", "priority", "action")
 	return command
 }

@@ -39,6 +39,7 @@ var ruleKind = &recordKind[Rule]{
 }
 
 func init() {
+	defineNestedField("rule.log", Level4, func(o *apitypes.Operation) bool { return o.Rule != nil && o.Rule.Log })
 	defineOperations(ruleKind, map[string]operationDescriptor{
 		apitypes.OperationRulePut: {
 			level: Level1, effect: effectCreate, execute: (*transaction).putRule, validate: validateRule, estimateCost: countOwnItems,
@@ -101,7 +102,7 @@ func parseRule(input *apitypes.Rule, featureLevel int) (*Rule, *Error) {
 		Name: input.Name, Priority: uint16(input.Priority),
 		Egress: input.Direction == apitypes.DirectionEgress, Allow: input.Action == apitypes.ActionAllow,
 		TargetGroup: input.TargetGroup, RemoteGroup: input.RemoteGroup, RemoteNetworkID: input.RemoteNetwork,
-		IPVersion: 4, Protocol: protocol,
+		IPVersion: 4, Protocol: protocol, Log: input.Log,
 	}
 	var err *Error
 	switch {

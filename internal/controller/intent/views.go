@@ -100,6 +100,7 @@ func formatRuleRecord(names nameResolver, rule *Rule) apitypes.Rule {
 	if rule.HasPortMin || rule.HasPortMax {
 		result.PortMin, result.PortMax = new(int(rule.PortMin)), new(int(rule.PortMax))
 	}
+	result.Log = rule.Log
 	if rule.ICMP.HasType {
 		result.ICMPType = new(int(rule.ICMP.Type))
 	}

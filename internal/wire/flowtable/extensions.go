@@ -27,6 +27,7 @@ const (
 	// These need feature level 4.
 	tagICMPType
 	tagICMPCode
+	tagLog // It has no value.
 )
 
 // readTag consumes tag if it is next. An unknown or misplaced tag stays in the input, where finish finds it.

@@ -86,6 +86,7 @@ type indexedRule struct {
 	action          Action
 	// isInternalOnly marks an ingress allow rule without a prefix, which admits no outside traffic.
 	isInternalOnly bool
+	isLogged       bool
 }
 
 // indexRule returns false for a rule that matches no IPv4 packet.
@@ -95,7 +96,7 @@ func indexRule(networkID uint64, entry Entry) (Direction, indexedRule, bool) {
 		return 0, indexedRule{}, false
 	}
 	indexed := indexedRule{entry: entry, id: rule.ID, remoteNetworkID: rule.RemoteNetworkID, priority: rule.Priority, action: rule.Action}
-	indexed.bounds = rule.GetBounds()
+	indexed.bounds, indexed.isLogged = rule.GetBounds(), rule.Log
 	indexed.isInternalOnly = rule.Direction == Ingress && rule.Action == Allow && !rule.RemoteCIDR.IsValid()
 	if rule.TargetGroup != "" {
 		indexed.target = newSelector(networkID, rule.TargetGroup)
@@ -136,9 +137,13 @@ type RuleMatch struct {
 	Priority uint16
 	// HasPortRange is set if the rule restricts the destination port.
 	HasPortRange bool
+	IsLogged     bool
 }
 
 func (r *indexedRule) getMatch() RuleMatch {
 	_, fields := r.entry.open()
-	return RuleMatch{Action: r.action, RuleID: r.id, Name: fields.readString(), Priority: r.priority, HasPortRange: r.bounds[portField].upper < noPort}
+	return RuleMatch{
+		Action: r.action, RuleID: r.id, Name: fields.readString(), Priority: r.priority, HasPortRange: r.bounds[portField].upper < noPort,
+		IsLogged: r.isLogged,
+	}
 }

@@ -89,6 +89,8 @@ type Rule struct {
 	ICMP    ICMPMatch `json:"icmp,omitzero"`
 
 	IsRemoteGroupInRemoteNetwork bool `json:"remote_group_in_remote_network,omitzero"`
+	// Log makes a switch write the flows that the rule decides to its flow log.
+	Log bool `json:"log,omitzero"`
 }
 
 // Encode returns the rule's entry.
@@ -110,6 +112,9 @@ func (r Rule) Encode() Entry {
 	}
 	if r.ICMP.HasCode {
 		buffer = binary.AppendUvarint(append(buffer, tagICMPCode), uint64(r.ICMP.Code))
+	}
+	if r.Log {
+		buffer = append(buffer, tagLog)
 	}
 	return Entry(buffer)
 }
@@ -140,6 +145,7 @@ func (d *decoder) readRule(id uint64) Rule {
 			d.fail("a rule with an ICMP type has another protocol, or ports")
 		}
 	}
+	rule.Log = d.readTag(tagLog)
 	if rule.Family != IPv4 && rule.Family != IPv6 {
 		d.fail("address family is not 4 or 6")
 	}

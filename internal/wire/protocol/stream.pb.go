@@ -30,6 +30,10 @@ const (
 	DiagnosticKind_DIAGNOSTIC_KIND_COUNTERS    DiagnosticKind = 3
 	DiagnosticKind_DIAGNOSTIC_KIND_TRACE       DiagnosticKind = 4
 	DiagnosticKind_DIAGNOSTIC_KIND_PROCESS     DiagnosticKind = 5
+	// The body of the response is a UsageReport, a PortReport or a RuleHitReport of accounting.proto.
+	DiagnosticKind_DIAGNOSTIC_KIND_USAGE     DiagnosticKind = 6
+	DiagnosticKind_DIAGNOSTIC_KIND_PORT      DiagnosticKind = 7
+	DiagnosticKind_DIAGNOSTIC_KIND_RULE_HITS DiagnosticKind = 8
 )
 
 // Enum value maps for DiagnosticKind.
@@ -41,6 +45,9 @@ var (
 		3: "DIAGNOSTIC_KIND_COUNTERS",
 		4: "DIAGNOSTIC_KIND_TRACE",
 		5: "DIAGNOSTIC_KIND_PROCESS",
+		6: "DIAGNOSTIC_KIND_USAGE",
+		7: "DIAGNOSTIC_KIND_PORT",
+		8: "DIAGNOSTIC_KIND_RULE_HITS",
 	}
 	DiagnosticKind_value = map[string]int32{
 		"DIAGNOSTIC_KIND_UNSPECIFIED": 0,
@@ -49,6 +56,9 @@ var (
 		"DIAGNOSTIC_KIND_COUNTERS":    3,
 		"DIAGNOSTIC_KIND_TRACE":       4,
 		"DIAGNOSTIC_KIND_PROCESS":     5,
+		"DIAGNOSTIC_KIND_USAGE":       6,
+		"DIAGNOSTIC_KIND_PORT":        7,
+		"DIAGNOSTIC_KIND_RULE_HITS":   8,
 	}
 )
 
@@ -1510,6 +1520,8 @@ type DiagnosticRequest struct {
 	Flow *Flow `protobuf:"bytes,4,opt,name=flow,proto3" json:"flow,omitempty"`
 	// Between replicas: selects the host's machine at this IP:port, which may be unregistered.
 	TunnelAddress string `protobuf:"bytes,5,opt,name=tunnel_address,json=tunnelAddress,proto3" json:"tunnel_address,omitempty"`
+	// USAGE: the id of the last report that a majority of the voters has stored, or 0. PORT: the port. RULE_HITS: the network.
+	SubjectId     uint64 `protobuf:"varint,6,opt,name=subject_id,json=subjectId,proto3" json:"subject_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1577,6 +1589,13 @@ func (x *DiagnosticRequest) GetTunnelAddress() string {
 		return x.TunnelAddress
 	}
 	return ""
+}
+
+func (x *DiagnosticRequest) GetSubjectId() uint64 {
+	if x != nil {
+		return x.SubjectId
+	}
+	return 0
 }
 
 // Flow has the fields of a flowtable.Flow.
@@ -2379,13 +2398,15 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x12fallback_addresses\x18\x03 \x03(\tR\x11fallbackAddresses\"*\n" +
 	"\n" +
 	"Disconnect\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reasonJ\x04\b\x02\x10\x03\"\xf1\x01\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reasonJ\x04\b\x02\x10\x03\"\x90\x02\n" +
 	"\x11DiagnosticRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.fabric.protocol.DiagnosticKindR\x04kind\x12E\n" +
 	"\x0eknown_segments\x18\x03 \x03(\v2\x1e.fabric.protocol.SegmentDigestR\rknownSegments\x12)\n" +
 	"\x04flow\x18\x04 \x01(\v2\x15.fabric.protocol.FlowR\x04flow\x12%\n" +
-	"\x0etunnel_address\x18\x05 \x01(\tR\rtunnelAddress\"\x99\x03\n" +
+	"\x0etunnel_address\x18\x05 \x01(\tR\rtunnelAddress\x12\x1d\n" +
+	"\n" +
+	"subject_id\x18\x06 \x01(\x04R\tsubjectId\"\x99\x03\n" +
 	"\x04Flow\x12$\n" +
 	"\x0esource_port_id\x18\x01 \x01(\x04R\fsourcePortId\x12\x1d\n" +
 	"\n" +
@@ -2445,14 +2466,17 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x0etunnel_address\x18\x02 \x01(\tR\rtunnelAddress\">\n" +
 	"\rGrantResponse\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant*\xc3\x01\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant*\x97\x02\n" +
 	"\x0eDiagnosticKind\x12\x1f\n" +
 	"\x1bDIAGNOSTIC_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15DIAGNOSTIC_KIND_TABLE\x10\x01\x12\x1f\n" +
 	"\x1bDIAGNOSTIC_KIND_CONNECTIONS\x10\x02\x12\x1c\n" +
 	"\x18DIAGNOSTIC_KIND_COUNTERS\x10\x03\x12\x19\n" +
 	"\x15DIAGNOSTIC_KIND_TRACE\x10\x04\x12\x1b\n" +
-	"\x17DIAGNOSTIC_KIND_PROCESS\x10\x05B/Z-norvale.example/fabric/internal/wire/protocolb\x06proto3"
+	"\x17DIAGNOSTIC_KIND_PROCESS\x10\x05\x12\x19\n" +
+	"\x15DIAGNOSTIC_KIND_USAGE\x10\x06\x12\x18\n" +
+	"\x14DIAGNOSTIC_KIND_PORT\x10\a\x12\x1d\n" +
+	"\x19DIAGNOSTIC_KIND_RULE_HITS\x10\bB/Z-norvale.example/fabric/internal/wire/protocolb\x06proto3"
 
 var (
 	file_internal_wire_protocol_stream_proto_rawDescOnce sync.Once

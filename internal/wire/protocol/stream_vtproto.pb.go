@@ -1356,6 +1356,11 @@ func (m *DiagnosticRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SubjectId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubjectId))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.TunnelAddress) > 0 {
 		i -= len(m.TunnelAddress)
 		copy(dAtA[i:], m.TunnelAddress)
@@ -2488,6 +2493,9 @@ func (m *DiagnosticRequest) SizeVT() (n int) {
 	l = len(m.TunnelAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SubjectId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubjectId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6158,6 +6166,25 @@ func (m *DiagnosticRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TunnelAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubjectId", wireType)
+			}
+			m.SubjectId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubjectId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

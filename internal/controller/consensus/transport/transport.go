@@ -49,6 +49,8 @@ const (
 	probeStream
 	KindLinkReport
 	KindHistory
+	KindSurvey
+	KindUsage
 )
 
 // Config configures a Transport.

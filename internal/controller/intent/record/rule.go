@@ -22,7 +22,7 @@ type Rule struct {
 	// PortMin and PortMax are the effective bounds. HasPortMin and HasPortMax record which were stated.
 	PortMin, PortMax       uint16
 	HasPortMin, HasPortMax bool
-	Egress, Allow          bool
+	Egress, Allow, Log     bool
 	IPVersion              uint8
 	Protocol               uint8 // IP protocol number; 0 matches every protocol.
 	ICMP                   flowtable.ICMPMatch
@@ -56,7 +56,7 @@ func (r *Rule) ToEntry() flowtable.Rule {
 	entry := flowtable.Rule{
 		ID: r.ID, Name: r.Name, Direction: flowtable.Ingress, Priority: r.Priority, Action: flowtable.Deny,
 		Family: flowtable.Family(r.IPVersion), TargetGroup: r.TargetGroup, RemoteGroup: r.RemoteGroup,
-		RemoteCIDR: r.RemoteCIDR, RemoteNetworkID: r.RemoteNetworkID, Protocol: r.Protocol, ICMP: r.ICMP,
+		RemoteCIDR: r.RemoteCIDR, RemoteNetworkID: r.RemoteNetworkID, Protocol: r.Protocol, ICMP: r.ICMP, Log: r.Log,
 		IsRemoteGroupInRemoteNetwork: r.RemoteGroup != "" && r.GetRemoteGroupNetworkID() != r.NetworkID,
 	}
 	if r.Egress {
@@ -105,7 +105,7 @@ func encodeRule(r *Rule, buffers *MessageBuffers) *storedpb.Rule {
 	*message = storedpb.Rule{
 		Id: r.ID, Version: r.Version, Name: r.Name, NetworkId: r.NetworkID, RemoteNetworkId: r.RemoteNetworkID,
 		TargetGroup: r.TargetGroup, RemoteGroup: r.RemoteGroup, RemoteCidr: encodePrefix(r.RemoteCIDR, &buffers.remoteCIDR),
-		Priority: uint32(r.Priority), Egress: r.Egress, Allow: r.Allow,
+		Priority: uint32(r.Priority), Egress: r.Egress, Allow: r.Allow, Log: r.Log,
 		IpVersion: uint32(r.IPVersion), Protocol: uint32(r.Protocol), MovedVersion: r.MovedVersion,
 		PeerCidr: encodePrefix(r.PeerCIDR, &buffers.peerCIDR),
 	}
@@ -128,7 +128,7 @@ func (r *Rule) overwrite(m *storedpb.Rule) *Rule {
 	*r = Rule{
 		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId, RemoteNetworkID: m.RemoteNetworkId,
 		TargetGroup: m.TargetGroup, RemoteGroup: m.RemoteGroup, RemoteCIDR: decodePrefix(m.RemoteCidr),
-		Priority: uint16(m.Priority), Egress: m.Egress, Allow: m.Allow, PortMax: math.MaxUint16,
+		Priority: uint16(m.Priority), Egress: m.Egress, Allow: m.Allow, Log: m.Log, PortMax: math.MaxUint16,
 		IPVersion: uint8(m.IpVersion), Protocol: uint8(m.Protocol), MovedVersion: m.MovedVersion, PeerCIDR: decodePrefix(m.PeerCidr),
 	}
 	if m.PortRange != nil {

@@ -899,6 +899,7 @@ type Rule struct {
 	// One more than the value, or 0 if the rule matches every value.
 	IcmpType      uint32 `protobuf:"varint,17,opt,name=icmp_type,json=icmpType,proto3" json:"icmp_type,omitempty"`
 	IcmpCode      uint32 `protobuf:"varint,18,opt,name=icmp_code,json=icmpCode,proto3" json:"icmp_code,omitempty"`
+	Log           bool   `protobuf:"varint,19,opt,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1058,13 @@ func (x *Rule) GetIcmpCode() uint32 {
 		return x.IcmpCode
 	}
 	return 0
+}
+
+func (x *Rule) GetLog() bool {
+	if x != nil {
+		return x.Log
+	}
+	return false
 }
 
 type VirtualIp struct {
@@ -1957,7 +1965,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\rallocation_id\x18\x12 \x01(\x04R\fallocationId\x12%\n" +
 	"\x0epublic_address\x18\x13 \x01(\fR\rpublicAddress\x12*\n" +
 	"\x11first_shared_port\x18\x14 \x01(\rR\x0ffirstSharedPort\x128\n" +
-	"\x18virtual_public_addresses\x18\x15 \x03(\fR\x16virtualPublicAddresses\"\xde\x04\n" +
+	"\x18virtual_public_addresses\x18\x15 \x03(\fR\x16virtualPublicAddresses\"\xf0\x04\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1981,7 +1989,8 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\rmoved_version\x18\x0f \x01(\x04R\fmovedVersion\x122\n" +
 	"\tpeer_cidr\x18\x10 \x01(\v2\x15.fabric.stored.PrefixR\bpeerCidr\x12\x1b\n" +
 	"\ticmp_type\x18\x11 \x01(\rR\bicmpType\x12\x1b\n" +
-	"\ticmp_code\x18\x12 \x01(\rR\bicmpCode\"\xe9\x01\n" +
+	"\ticmp_code\x18\x12 \x01(\rR\bicmpCode\x12\x10\n" +
+	"\x03log\x18\x13 \x01(\bR\x03log\"\xe9\x01\n" +
 	"\tVirtualIp\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

@@ -937,6 +937,18 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Log {
+		i--
+		if m.Log {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.IcmpCode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IcmpCode))
 		i--
@@ -2203,6 +2215,9 @@ func (m *Rule) SizeVT() (n int) {
 	}
 	if m.IcmpCode != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IcmpCode))
+	}
+	if m.Log {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5419,6 +5434,26 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Log", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Log = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
