@@ -110,6 +110,12 @@ const (
 	OperationPeeringRequest         = apitypes.OperationPeeringRequest
 	OperationPortCreate             = apitypes.OperationPortCreate
 	OperationPortDelete             = apitypes.OperationPortDelete
+	OperationPortGrant              = apitypes.OperationPortGrant
+	OperationMigrationOffer         = apitypes.OperationMigrationOffer
+	OperationMigrationWithdraw      = apitypes.OperationMigrationWithdraw
+	OperationHostDrain              = apitypes.OperationHostDrain
+	OperationHostUndrain            = apitypes.OperationHostUndrain
+	MaxGrantedHostCount             = apitypes.MaxGrantedHostCount
 	OperationPortMove               = apitypes.OperationPortMove
 	OperationPortRegroup            = apitypes.OperationPortRegroup
 	OperationPortUnbind             = apitypes.OperationPortUnbind
@@ -153,6 +159,8 @@ const (
 	ReplicaRoleRelay                = apitypes.ReplicaRoleRelay
 	ReplicaRoleUnreachable          = apitypes.ReplicaRoleUnreachable
 	RoleAdministrator               = apitypes.RoleAdministrator
+	RoleHost                        = apitypes.RoleHost
+	RoleOrchestrator                = apitypes.RoleOrchestrator
 	RoleJoin                        = apitypes.RoleJoin
 	RoleReadOnly                    = apitypes.RoleReadOnly
 	RoleTenant                      = apitypes.RoleTenant

@@ -73,6 +73,7 @@ type Operation struct {
 
 	Host          string   `json:"host,omitempty"`
 	Groups        []string `json:"groups,omitzero"`
+	Hosts         []string `json:"hosts,omitzero" doc:"The hosts that may bind the port. An empty list removes all grants."`
 	MAC           string   `json:"mac,omitempty"`
 	IP            string   `json:"ip,omitempty"`
 	AdditionalIPs []string `json:"additional_ips,omitzero" doc:"An empty list removes all additional addresses."`

@@ -86,6 +86,9 @@ func getDefinedName(operation *Operation) string {
 
 func (k *OrderingKeys) addReferences(operation *Operation) {
 	k.addHostReference(operation.Host)
+	for _, name := range operation.Hosts {
+		k.addHostReference(name)
+	}
 	if operation.Port != nil {
 		k.addHostReference(operation.Port.Host)
 	}

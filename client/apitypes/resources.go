@@ -25,6 +25,7 @@ type Host struct {
 	PrivilegedTunnelPort bool `json:"privileged_tunnel_port" doc:"Switches accept this host's packets only from a privileged UDP port."`
 	TunnelMTU            int  `json:"tunnel_mtu,omitzero" doc:"The largest guest MTU that the host's tunnel carries. Absent if unknown."`
 	Gateway              bool `json:"gateway,omitzero" doc:"The host forwards between the tunnel and the outside."`
+	Draining             bool `json:"draining,omitzero" doc:"The host keeps its ports, and accepts no new ones."`
 }
 
 // A Tenant is a customer. It owns networks, ports, rules and tokens.
@@ -69,6 +70,9 @@ type Port struct {
 
 	Limits  *PortLimits  `json:"limits,omitzero" doc:"Absent if the port has none. Tenant tokens can read but not change them."`
 	Outside *PortOutside `json:"outside,omitzero" readOnly:"true" doc:"Absent unless the port or its network has a public IP."`
+
+	GrantedHosts     []string `json:"granted_hosts,omitzero" readOnly:"true" doc:"The hosts that may bind the port. Tenant tokens cannot read it."`
+	MigrationOffered bool     `json:"migration_offered,omitzero" readOnly:"true" doc:"The port's host consents to a migration to a grantee."`
 }
 
 // PortLimits bounds the traffic of one port. A zero field means no limit.
@@ -149,13 +153,14 @@ const (
 	RoleAdministrator = "administrator" // Reads and writes everything.
 	RoleReadOnly      = "read-only"     // Reads everything except tokens.
 	RoleTenant        = "tenant"        // Reads and writes the resources of Token.Tenant.
+	RoleOrchestrator  = "orchestrator"  // Reads like RoleReadOnly, and writes all tenants, their resources and their bindings.
 	RoleJoin          = "join"          // Enrolls hosts.
 )
 
 // A Token is a revocable API credential. The controller stores only the hash of its secret.
 type Token struct {
 	Name       string    `json:"name"`
-	Role       string    `json:"role" doc:"administrator, read-only, tenant or join."`
+	Role       string    `json:"role" doc:"administrator, orchestrator, read-only, tenant or join."`
 	Tenant     string    `json:"tenant,omitempty" doc:"Required for the tenant role."`
 	Host       string    `json:"host,omitempty" doc:"For the join role: the only host that may enroll. Without it, the token enrolls only unregistered hosts."`
 	ExpiresAt  time.Time `json:"expires_at,omitzero" doc:"Required for the join role."`

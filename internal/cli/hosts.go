@@ -55,6 +55,8 @@ func (a *application) newHostCommand() *cobra.Command {
 		hostPortTable.newListCommand(a, "ports NAME", "List the ports on a host", readByName((*client.Client).ListHostPorts)),
 		newSubcommand("fence NAME", "Make all other switches drop the packets of a host", client.OperationHostFence),
 		newSubcommand("unfence NAME", "Remove the fence of a host", client.OperationHostUnfence),
+		a.newHostDrainCommand(),
+		newSubcommand("undrain NAME", "Let a drained host accept ports again", client.OperationHostUndrain),
 		a.newHostDecommissionCommand(),
 		newReadCommand(a, "table NAME", "Dump the flow table that a switch forwards by",
 			readByName((*client.Client).GetHostTable), printHostTable),
@@ -99,7 +101,7 @@ func (a *application) newHostWriteCommand(use, short string, operation *client.O
 
 func (a *application) newHostListCommand() *cobra.Command {
 	var rack string
-	var onlyPending, onlyDisconnected, onlyGateways bool
+	var onlyPending, onlyDisconnected, onlyGateways, onlyDraining bool
 	const summary = "List hosts and the state of their switches"
 	command := hostTable.newListCommand(a, "list", summary, func(i *invocation) ([]client.HostStatus, error) {
 		hosts, err := i.client.ListHosts(i.ctx)
@@ -108,13 +110,14 @@ func (a *application) newHostListCommand() *cobra.Command {
 		}
 		return slices.DeleteFunc(hosts, func(host client.HostStatus) bool {
 			return (rack != "" && host.Rack != rack) || (onlyPending && host.PendingVersion == 0) || (onlyDisconnected && host.Connected) ||
-				(onlyGateways && !host.Gateway)
+				(onlyGateways && !host.Gateway) || (onlyDraining && !host.Draining)
 		}), err
 	})
 	command.Flags().StringVar(&rack, "rack", "", "list only the rack with this `name`")
 	command.Flags().BoolVar(&onlyPending, "pending", false, "list only hosts on which a version is pending")
 	command.Flags().BoolVar(&onlyDisconnected, "disconnected", false, "list only disconnected hosts")
 	command.Flags().BoolVar(&onlyGateways, "gateways", false, "list only gateways")
+	command.Flags().BoolVar(&onlyDraining, "draining", false, "list only draining hosts")
 	return command
 }
 

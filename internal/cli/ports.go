@@ -59,6 +59,7 @@ func (a *application) newPortCommand() *cobra.Command {
 		a.newPortUpdateCommand(),
 		a.newPortRegroupCommand(),
 		a.newPortLimitsCommand(),
+		a.newPortGrantCommand(),
 		a.newOperationCommand("move NAME HOST", "Bind a port to a host, keeping its id and addresses",
 			&client.Operation{Type: client.OperationPortMove}, setTenant, setName, setHost),
 		a.newNamedOperationCommand("unbind NAME", "Detach a port from its host", client.OperationPortUnbind),
@@ -116,6 +117,8 @@ func (a *application) newMigrationCommand() *cobra.Command {
 	return newParentCommand("migration", "Move a port without interrupting its connections",
 		a.newOperationCommand("begin PORT HOST", "Bind a port to a second host",
 			&client.Operation{Type: client.OperationMigrationBegin}, setTenant, setName, setHost),
+		a.newNamedOperationCommand("offer PORT", "Let one of the port's grantees begin a migration", client.OperationMigrationOffer),
+		a.newNamedOperationCommand("withdraw PORT", "End an offer that no grantee has used", client.OperationMigrationWithdraw),
 		a.newNamedOperationCommand("complete PORT", "Leave the port on its new host", client.OperationMigrationComplete),
 		a.newNamedOperationCommand("abort PORT", "Leave the port on its old host", client.OperationMigrationAbort),
 	)

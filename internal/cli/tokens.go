@@ -82,7 +82,7 @@ func (a *application) newTokenCreateCommand() *cobra.Command {
 	command.Example = "  fabricctl token create acme-ci --role tenant --tenant acme\n" +
 		"  fabricctl token create rack-7 --role join --lifetime 30m"
 	flags := command.Flags()
-	flags.StringVar(&issued.Role, "role", "", "administrator, read-only, tenant (with --tenant) or join")
+	flags.StringVar(&issued.Role, "role", "", "administrator, orchestrator, read-only, tenant (with --tenant) or join")
 	flags.StringVar(&issued.Host, "host", "", "for the join role: the `name` of the only host that may enroll, even if it is registered")
 	flags.DurationVar(&lifetime, "lifetime", 0, "time until the token expires (default 1h for the join role, otherwise unlimited)")
 	markFlagsRequired(command, "role")

@@ -189,6 +189,7 @@ func (c *controller) openReplica() (err error) {
 		Restore:             c.restoreReporter,
 		Authority:           c.authority,
 		CertificateLifetime: c.CertificateLifetime,
+		Credentials:         c.credentials,
 		AuthorityKeyFile:    c.authorityKeyFile,
 		TenantRateLimit:     cmp.Or(c.TenantRateLimit, api.DefaultTenantRateLimit),
 		SoftwareVersion:     daemon.Version,

@@ -19,18 +19,20 @@ import (
 )
 
 // permittedRoutes is the specification of access control, written independently of the route declarations.
-// Each key lists the initials of the permitted roles: administrator, read-only, tenant, join.
+// Each key lists the initials of the permitted roles: administrator, orchestrator, read-only, tenant, join, host.
 var permittedRoutes = map[string][]string{
-	"a":  {"list_tokens", "add_replica", "remove_replica", "get_snapshot", "get_restore", "fence_former_replicas"},
-	"aj": {"enroll_host"},
-	"at": {"commit_transaction", "create_session", "commit_batch"},
-	"ar": {
+	"a":     {"list_tokens", "add_replica", "remove_replica", "get_snapshot", "get_restore", "fence_former_replicas"},
+	"aj":    {"enroll_host"},
+	"aoth":  {"commit_transaction"},
+	"aorth": {"get_enforcement", "get_identity", "get_port"},
+	"aot":   {"create_session", "commit_batch"},
+	"aor": {
 		"list_hosts", "get_host", "list_host_ports", "get_host_table", "get_host_difference", "get_host_connections",
 		"get_host_counters", "get_status", "list_pending_changes", "list_latency_samples", "list_tenant_usage", "get_metrics",
 	},
-	"art": {
-		"get_version", "get_enforcement", "list_history", "watch_history", "get_identity", "trace_packet", "list_tenants", "get_tenant", "get_policy",
-		"list_networks", "get_network", "list_ports", "get_port", "list_rules", "get_rule", "list_groups", "list_peerings",
+	"aort": {
+		"get_version", "list_history", "watch_history", "trace_packet", "list_tenants", "get_tenant", "get_policy",
+		"list_networks", "get_network", "list_ports", "list_rules", "get_rule", "list_groups", "list_peerings",
 		"get_tenant_enforcement", "stream_enforcement", "list_address_pools", "list_public_ips", "get_public_ip",
 		"list_routes", "get_route", "list_virtual_ips", "get_virtual_ip",
 	},
@@ -134,6 +136,9 @@ func testEveryRouteWithEveryRole(t *testing.T) {
 		f.createToken(client.Token{Name: "expired", Role: client.RoleAdministrator, ExpiresAt: time.Now().Add(-time.Hour)}),
 	}
 	f.commit(client.Operation{Type: client.OperationTokenDelete, Name: "revoked"})
+	invalidTokens = append(invalidTokens, f.listInvalidHostTokens()...)
+	f.tokens[client.RoleOrchestrator] = f.createToken(client.Token{Name: "portal", Role: client.RoleOrchestrator})
+	f.tokens[client.RoleHost] = f.signHostToken(hostName, time.Now())
 	initialsByRoute := map[string]string{}
 	for initials, routeIDs := range permittedRoutes {
 		for _, routeID := range routeIDs {
@@ -150,6 +155,9 @@ func testEveryRouteWithEveryRole(t *testing.T) {
 				expectedCode = "forbidden"
 			}
 			target, body := f.buildRequest(route, "acme")
+			if role == client.RoleHost && route.ID == "commit_transaction" {
+				body = `{"operations": [{"type": "migration_withdraw", "tenant": "acme", "name": "acme-port"}]}`
+			}
 			actual := f.send(token, route.method, target, body)
 			assert.Equal(t, expectedCode, actual.problem.Code, "%s as %s: %s", route.ID, role, actual.body)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/platform/wallclock"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // optionalQuorumTimeout outlasts an election. After it, a route with localWithoutQuorum answers from the local state.
@@ -28,7 +29,12 @@ func (s *server) authorizeRequest(route *route, r *request) error {
 		return err
 	}
 	confirmed := false
-	if r.actor, err = s.authenticateLocally(secret); err != nil {
+	if pki.IsHostToken(secret) {
+		if err := s.authenticateHost(r, secret); err != nil {
+			return err
+		}
+		confirmed = true
+	} else if r.actor, err = s.authenticateLocally(secret); err != nil {
 		if r.actor, err = s.authenticateUnknownToken(r.Context(), secret); err != nil {
 			return err
 		}

@@ -22,7 +22,9 @@ import (
 // decodeBody decodes the request body into destination, within the actor's size and memory limits.
 func (r *request) decodeBody(destination any) error {
 	maxSize := int64(maxAdministratorBodySize)
-	if r.actor.Role != client.RoleAdministrator {
+	if r.actor.IsHost() {
+		maxSize = smallBodySize
+	} else if !r.actor.ManagesAllTenants() {
 		maxSize = max(maxBodySize, r.raisedBodySize)
 	}
 	body, err := r.readBody(maxSize)

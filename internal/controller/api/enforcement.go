@@ -152,7 +152,7 @@ func (s *server) restrictResult(r *request, result *status.VersionResult, tokenE
 	case tokenErr != nil:
 		enforcement.Pending, result.Err = nil, tokenErr
 	case len(enforcement.Pending) == 0:
-	case r.isFromTenant():
+	case !r.mayReadHosts():
 		// Even the number of hosts would describe the placement of a peered tenant's ports.
 		enforcement.Pending = []client.PendingHost{{Reason: "pending"}}
 	}

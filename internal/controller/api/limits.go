@@ -53,7 +53,7 @@ const (
 	// operatorMemorySize is for administrator tokens. One can reserve all of it but operatorReserveSize.
 	operatorMemorySize  = 512<<20 + operatorReserveSize
 	operatorReserveSize = 32 << 20
-	// unprivilegedMemorySize is for read-only and join tokens, which must not be able to prevent their own revocation.
+	// unprivilegedMemorySize is for orchestrator, read-only and join tokens, which must not be able to prevent their own revocation.
 	unprivilegedMemorySize = 256<<20 + operatorReserveSize
 	// The garbage collector doubles tenantMemorySize. One tenant can reserve 40% of it.
 	tenantMemorySize     = 128 << 20
@@ -91,6 +91,9 @@ func (s *server) admitRequest(r *request) error {
 	r.memoryPool = s.unprivilegedMemory
 	if r.actor.Role == client.RoleAdministrator {
 		r.memoryPool = s.operatorMemory
+	}
+	if r.actor.IsHost() {
+		r.memoryPool = s.tenantMemory
 	}
 	if r.isFromTenant() {
 		quota := s.getActorQuota(r)

@@ -37,6 +37,9 @@ func (s *server) listResourceRoutes(view *intent.ResourceView) []route {
 		}),
 	}
 	get.handler.responseType = view.ItemType
+	if getResource := get.handler.serve; view.Name == "port" {
+		get.roles, get.handler.serve = addHostRole(readers), func(r *request) (any, error) { return s.getPort(r, getResource) }
+	}
 	return []route{list, get}
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"reflect"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/client"
@@ -28,11 +29,13 @@ type route struct {
 // Values of route.roles.
 var (
 	administrators = []string{client.RoleAdministrator}
-	operators      = []string{client.RoleAdministrator, client.RoleReadOnly}
-	readers        = []string{client.RoleAdministrator, client.RoleReadOnly, client.RoleTenant}
-	writers        = []string{client.RoleAdministrator, client.RoleTenant}
+	operators      = []string{client.RoleAdministrator, client.RoleOrchestrator, client.RoleReadOnly}
+	readers        = []string{client.RoleAdministrator, client.RoleOrchestrator, client.RoleReadOnly, client.RoleTenant}
+	writers        = []string{client.RoleAdministrator, client.RoleOrchestrator, client.RoleTenant}
 	enrollers      = []string{client.RoleAdministrator, client.RoleJoin}
 )
+
+func addHostRole(roles []string) []string { return append(slices.Clip(roles), client.RoleHost) }
 
 // consistency says whether a replica confirms with a quorum that its state is current before it accepts
 // a token and calls the handler.

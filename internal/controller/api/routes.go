@@ -34,7 +34,7 @@ func (s *server) listRoutes() []route {
 
 func (s *server) listPolicyRoutes() []route {
 	return []route{{
-		id: "commit_transaction", method: http.MethodPost, path: "/v1/transactions", roles: writers, consistency: checkedAtCommit,
+		id: "commit_transaction", method: http.MethodPost, path: "/v1/transactions", roles: addHostRole(writers), consistency: checkedAtCommit,
 		summary:    "Apply all operations as one version, or none",
 		parameters: []parameter{waitParameter, dryRunParameter},
 		handler:    newBodyHandler(s.commitTransaction),
@@ -44,7 +44,7 @@ func (s *server) listPolicyRoutes() []route {
 		parameters: []parameter{tenantParameter},
 		handler:    newJSONHandler(s.getVersion),
 	}, {
-		id: "get_enforcement", method: http.MethodGet, path: "/v1/versions/{version}/enforcement", roles: readers,
+		id: "get_enforcement", method: http.MethodGet, path: "/v1/versions/{version}/enforcement", roles: addHostRole(readers),
 		consistency: localWithoutQuorum,
 		summary:     "List the switches on which a version is pending",
 		parameters:  []parameter{waitParameter, hostParameter},
@@ -65,7 +65,7 @@ func (s *server) listPolicyRoutes() []route {
 		parameters: []parameter{afterVersionParameter, tenantParameter},
 		handler:    newStreamHandler[client.WatchEvent](contentTypeNDJSON, s.watchHistory),
 	}, {
-		id: "get_identity", method: http.MethodGet, path: "/v1/identity", roles: readers, consistency: confirmedIfPossible,
+		id: "get_identity", method: http.MethodGet, path: "/v1/identity", roles: addHostRole(readers), consistency: confirmedIfPossible,
 		summary: "Describe the request's token",
 		handler: newJSONHandler(getIdentity),
 	}, {

@@ -45,6 +45,8 @@ type Config struct {
 	// Authority signs the certificates of enrolling hosts.
 	Authority           *pki.Authority
 	CertificateLifetime time.Duration
+	// Credentials verify the tokens of hosts.
+	Credentials *pki.Credentials
 	// AuthorityKeyFile is the content of the CA's key file in the data directory.
 	AuthorityKeyFile []byte
 	// TenantRateLimit is the transactions per second of a tenant whose quota sets no rate.
@@ -71,6 +73,7 @@ type server struct {
 	writeLimiter       admission.RateLimiter
 	requestLimiter     admission.RateLimiter
 	peeringLimiter     admission.RateLimiter
+	hostLimiter        admission.RateLimiter
 	refusalLimiter     admission.RateLimiter
 	floodingMemory     *admission.MemoryPool
 	bodyPacer          *rate.Limiter
@@ -94,6 +97,7 @@ func NewHandler(config Config) http.Handler {
 		Config:             config,
 		clusterID:          hex.EncodeToString(config.Authority.DeriveClusterSecret("public cluster id")[:16]),
 		peeringLimiter:     admission.RateLimiter{BurstSeconds: peeringRequestBurst / peeringRequestRate},
+		hostLimiter:        admission.RateLimiter{BurstSeconds: hostBurstSeconds},
 		fairQueue:          config.Replica.FairQueue(),
 		congestion:         &admission.CongestionGate{IsCongested: config.Replica.IsCongested},
 		scheduler:          admission.NewScheduler(schedulerConfig),

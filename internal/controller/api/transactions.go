@@ -109,7 +109,10 @@ func (s *server) checkCommand(r *request, command *intent.Command) error {
 	if count := len(command.Operations); count == 0 || count > intent.MaxOperationCount {
 		return newFieldProblem("operations", "has %d elements, expected 1 to %d", count, intent.MaxOperationCount)
 	}
-	if r.isFromTenant() {
+	if count := len(command.Operations); r.actor.IsHost() && count > maxHostOperationCount {
+		return newFieldProblem("operations", "has %d elements, expected at most %d from a host", count, maxHostOperationCount)
+	}
+	if r.isFromTenant() || r.actor.IsHost() {
 		return nil
 	}
 
@@ -145,7 +148,7 @@ func (s *server) dryRunCommand(r *request, command intent.Command) (client.Trans
 	defer cancel()
 	hosts, version, err := s.Replica.DryRunAtVersion(ctx, command)
 	result := client.TransactionResult{Version: version, DryRun: true}
-	if !r.isFromTenant() {
+	if r.mayReadHosts() {
 		result.AffectedHosts, result.AffectedHostCount = hosts, len(hosts)
 	}
 	return result, err

@@ -17,8 +17,24 @@ func (s *State) Authenticate(secret string, now time.Time) (Actor, error) {
 	return s.getTokenActor(token), nil
 }
 
+// AuthenticateHost returns the actor of a host whose certificate the caller has verified.
+func (s *State) AuthenticateHost(hostID uint64) (Actor, error) {
+	if !s.HasLevel(Level4) {
+		return Actor{}, newLevelError("", "a host token", Level4, s.FeatureLevel())
+	}
+	actor, err := s.resolveActor(Actor{TokenID: hostID, Role: apitypes.RoleHost})
+	if err != nil {
+		return Actor{}, err
+	}
+	return actor, nil
+}
+
 // CheckToken returns an error if the token of actor is revoked or expired, even if a later token has the same secret.
 func (s *State) CheckToken(actor Actor, now time.Time) error {
+	if actor.IsHost() {
+		_, err := s.AuthenticateHost(actor.TokenID)
+		return err
+	}
 	return checkTokenValid(tokenKind.findByID(s, actor.TokenID), now)
 }
 
@@ -53,6 +69,13 @@ func (s *State) resolveActor(claimed Actor) (Actor, *Error) {
 	if claimed.TokenID == SystemActor.TokenID && claimed.Role == SystemActor.Role {
 		return SystemActor, nil
 	}
+	if claimed.IsHost() {
+		host := s.GetHostByID(claimed.TokenID)
+		if host == nil {
+			return Actor{}, syntax.NewError(CodeUnauthenticated, "", "the host with id %d is not registered", claimed.TokenID)
+		}
+		return Actor{TokenID: host.ID, Name: "host/" + host.Name, Role: apitypes.RoleHost}, nil // No token's name has a slash.
+	}
 	token := tokenKind.findByID(s, claimed.TokenID)
 	if token == nil {
 		return Actor{}, newUnknownTokenError()
@@ -74,7 +97,7 @@ func newUnknownTokenError() *Error {
 
 // checkProviderRead returns an error unless actor may read the resources of the provider and of all tenants.
 func checkProviderRead(actor Actor) *Error {
-	if actor.Role != apitypes.RoleAdministrator && actor.Role != apitypes.RoleReadOnly {
+	if !actor.ManagesAllTenants() && actor.Role != apitypes.RoleReadOnly {
 		return syntax.NewError(CodeForbidden, "", "role %q may not read this resource", actor.Role)
 	}
 	return nil

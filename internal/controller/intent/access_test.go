@@ -13,15 +13,22 @@ import (
 
 func TestRolesLimitOperationTypes(t *testing.T) {
 	f := newFixture(t)
+	tenantTypes := []string{
+		"tenant_check", "network_create", "network_update", "network_delete", "port_create", "port_regroup", "port_update",
+		"port_delete", "rule_put", "rule_delete", "peering_create", "peering_request", "peering_accept", "peering_delete",
+		"public_ip_create", "public_ip_attach", "public_ip_detach", "public_ip_delete",
+		"route_put", "route_delete", "virtual_ip_put", "virtual_ip_delete",
+	}
+	hostTypes := []string{
+		"port_move", "port_unbind", "migration_offer", "migration_withdraw", "migration_begin", "migration_complete", "migration_abort",
+	}
 	for actor, allowedTypes := range map[*fixture][]string{
 		f.createActor("reader", "role: read-only"):                                nil,
 		f.createActor("joiner", `role: join, expires_at: "2030-01-01T00:00:00Z"`): {"host_enroll"},
-		f.createTenantActor("acme"): {
-			"tenant_check", "network_create", "network_update", "network_delete", "port_create", "port_regroup", "port_update",
-			"port_delete", "rule_put", "rule_delete", "peering_create", "peering_request", "peering_accept", "peering_delete",
-			"public_ip_create", "public_ip_attach", "public_ip_detach", "public_ip_delete",
-			"route_put", "route_delete", "virtual_ip_put", "virtual_ip_delete",
-		},
+		f.createTenantActor("acme"):                                               tenantTypes,
+		f.authenticateHost("h1"):                                                  hostTypes,
+		f.createActor("portal", "role: orchestrator"): slices.Concat(tenantTypes, hostTypes,
+			[]string{"tenant_create", "tenant_update", "tenant_delete", "port_grant", "host_drain", "host_undrain"}),
 	} {
 		for operationType := range operationDescriptors {
 			expected := CodeForbidden

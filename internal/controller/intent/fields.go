@@ -152,7 +152,7 @@ func describeInput(operation *apitypes.Operation) resourceInput {
 }
 
 func countListItems(operation *apitypes.Operation) int {
-	count := len(operation.Groups) + len(operation.AdditionalIPs) + len(operation.Networks)
+	count := len(operation.Groups) + len(operation.Hosts) + len(operation.AdditionalIPs) + len(operation.Networks)
 	for _, field := range resourceFieldDescriptors {
 		input, _ := field.describe(operation)
 		count += input.itemCount

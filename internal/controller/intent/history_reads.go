@@ -271,6 +271,9 @@ func (s *State) CheckVersionCommitted(version uint64) error {
 // CheckVersionAccess returns an error unless actor may ask about version. For a tenant token, the versions
 // outside its tenant's retained history do not exist, except that of the tenant's last change.
 func (s *State) CheckVersionAccess(actor Actor, version uint64, stored StoredEntries) error {
+	if actor.IsHost() {
+		return nil
+	}
 	if !actor.IsTenant() {
 		if err := checkProviderRead(actor); err != nil {
 			return err

@@ -43,9 +43,9 @@ func (s *State) resolveOptionalHostID(field, name string) (uint64, *Error) {
 	return host.ID, nil
 }
 
-// getHostName returns "" for hostID 0.
+// getHostName returns "" for hostID 0 and for a decommissioned host.
 func (s *State) getHostName(hostID uint64) string {
-	if hostID == 0 {
+	if hostID == 0 || s.GetHostByID(hostID) == nil {
 		return ""
 	}
 	return s.GetHostByID(hostID).Name

@@ -159,7 +159,7 @@ func (s *State) findFirstResult(actor Actor, key string, bodyHash uint64) (first
 // getKeyOwner charges an administrator's key to the tenant of its operations, because a provider's portal sends all
 // tenants' changes with one token.
 func (s *State) getKeyOwner(actor Actor, operations []apitypes.Operation) uint64 {
-	if actor.Role != apitypes.RoleAdministrator {
+	if !actor.ManagesAllTenants() {
 		return actor.GetKeyNamespace()*idempotency.KeyClassCount + idempotency.KeysOfOwnTokens
 	}
 	firstName, class := findKeyTenant(operations)

@@ -13,7 +13,7 @@ type operationDescriptor struct {
 	kind               kindDescriptor // Of the resource that it names, or nil if it concerns the cluster.
 	level              int            // The feature level that introduced it.
 	effect             operationEffect
-	role               string // A role that may execute it in addition to administrators.
+	role               string // The least role that may execute it, if that is not the administrator. See permitsRole.
 	required, optional fieldSet
 	hasNoPreconditions bool // Otherwise preconditionFields are optional.
 	execute            func(*transaction, *apitypes.Operation) *Error
@@ -81,9 +81,23 @@ func IsRevocation(operations []apitypes.Operation) bool {
 	return true
 }
 
+// permitsRole lets an orchestrator do all that a tenant may. A host's operation also needs authorizeHost.
+func (descriptor *operationDescriptor) permitsRole(role, operationType string) bool {
+	switch role {
+	case apitypes.RoleAdministrator:
+		return true
+	case apitypes.RoleOrchestrator:
+		return descriptor.role == role || descriptor.role == apitypes.RoleTenant
+	case apitypes.RoleHost:
+		return hostPermissions[operationType].isPermitted != nil
+	default:
+		return descriptor.role != "" && descriptor.role == role
+	}
+}
+
 // checkUse authorizes an operation and checks its set of fields.
 func (descriptor *operationDescriptor) checkUse(actor Actor, operation *apitypes.Operation, featureLevel int) *Error {
-	if actor.Role != apitypes.RoleAdministrator && (descriptor.role == "" || actor.Role != descriptor.role) {
+	if !descriptor.permitsRole(actor.Role, operation.Type) {
 		return syntax.NewError(CodeForbidden, "type", "role %q may not execute %s", actor.Role, operation.Type)
 	}
 	present := listPresentFields(operation)
@@ -111,7 +125,7 @@ func (t *transaction) executeOperation(operation *apitypes.Operation) *Error {
 	}
 	t.tenant = nil
 	if operation.Tenant != "" && operation.Type != apitypes.OperationTenantCreate {
-		tenant, err := t.resolveTenant(t.actor, operation.Tenant)
+		tenant, err := t.resolveOperationTenant(operation)
 		if err != nil {
 			return err
 		}
@@ -134,6 +148,13 @@ func (t *transaction) executeOperation(operation *apitypes.Operation) *Error {
 		t.writtenTenantIDs = append(t.writtenTenantIDs, t.tenant.ID)
 	}
 	return nil
+}
+
+func (t *transaction) resolveOperationTenant(operation *apitypes.Operation) (*tenantIndex, *Error) {
+	if t.actor.IsHost() { // Each of its operations requires a tenant.
+		return t.authorizeHost(operation)
+	}
+	return t.resolveTenant(t.actor, operation.Tenant)
 }
 
 func getResourceName(operation *apitypes.Operation) string { return describeInput(operation).name }

@@ -21,6 +21,9 @@ var portKind = &recordKind[Port]{
 		names.addNetwork(port.NetworkID)
 		names.addHost(port.HostID)
 		names.addHost(port.MigrationHostID)
+		for _, hostID := range port.GrantedHostIDs {
+			names.addHost(hostID)
+		}
 	},
 	identify: func(_ *State, port *Port) recordIdentity {
 		return recordIdentity{id: port.ID, version: port.Version, networkID: port.NetworkID, name: port.Name}
@@ -53,7 +56,9 @@ func init() {
 	type t = *transaction
 	const tenant = apitypes.RoleTenant
 	describeEdit := func(edit func(t, *apitypes.Operation, *Port) *Error, required fieldSet) operationDescriptor {
-		return operationDescriptor{level: Level1, effect: effectUpdate, execute: editPort(edit), estimateCost: countOwnItems, required: required}
+		return operationDescriptor{
+			level: Level1, effect: effectUpdate, execute: editPort(edit), estimateCost: countOwnItems, role: apitypes.RoleOrchestrator, required: required,
+		}
 	}
 	defineOperations(portKind, map[string]operationDescriptor{
 		apitypes.OperationPortCreate: {
@@ -72,7 +77,7 @@ func init() {
 			role: tenant, required: resourceFields, optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldLimits | fieldUpdateFields,
 		},
 		apitypes.OperationPortMove:          describeEdit(t.movePort, resourceFields|fieldHost),
-		apitypes.OperationPortUnbind:        describeEdit(t.movePort, resourceFields),
+		apitypes.OperationPortUnbind:        describeEdit(t.unbindPort, resourceFields),
 		apitypes.OperationMigrationBegin:    describeEdit(t.beginMigration, resourceFields|fieldHost),
 		apitypes.OperationMigrationComplete: describeEdit(t.endMigration, resourceFields),
 		apitypes.OperationMigrationAbort:    describeEdit(t.endMigration, resourceFields),
@@ -176,11 +181,17 @@ func editPort(edit func(*transaction, *apitypes.Operation, *Port) *Error) func(*
 		if err := edit(t, operation, &next); err != nil {
 			return err
 		}
+		if next.HostID != previous.HostID || next.MigrationHostID != 0 {
+			next.IsMigrationOffered = false
+		}
 		next.PreviousHostID = t.zeroAtLevel1(findPreviousHostID(previous, &next))
 		if t.HasLevel(Level3) && next.HostID != previous.HostID {
 			next.RecordMove(previous)
 		}
 		portKind.write(t, previous, &next)
+		if next.HostID != 0 && next.HostID == previous.MigrationHostID && !t.GetHostByID(next.HostID).Fenced {
+			return nil // A migration ends on a host that has begun to drain since.
+		}
 		return cmp.Or(
 			t.checkBinding("host", &next, previous.HostID, next.HostID),
 			t.checkBinding("host", &next, previous.MigrationHostID, next.MigrationHostID),
@@ -188,15 +199,19 @@ func editPort(edit func(*transaction, *apitypes.Operation, *Port) *Error) func(*
 	}
 }
 
-// checkBinding rejects the replacement of previousHostID with a fenced hostID, unless a later operation undoes the binding or the fence.
+// checkBinding rejects the replacement of previousHostID with a fenced or draining hostID, unless a later operation undoes either.
 func (t *transaction) checkBinding(field string, port *Port, previousHostID, hostID uint64) *Error {
-	if hostID == 0 || hostID == previousHostID || !t.HasLevel(Level3) || !t.GetHostByID(hostID).Fenced {
+	refusesPorts := func() bool { return t.GetHostByID(hostID).Fenced || t.GetHostByID(hostID).IsDraining }
+	if hostID == 0 || hostID == previousHostID || !t.HasLevel(Level3) || !refusesPorts() {
 		return nil
 	}
 	return t.rejectUnlessResolved(func() bool {
 		final := t.FindPort(port.NetworkID, port.ID)
-		return final == nil || !slices.Contains(final.ListHostIDs(), hostID) || !t.GetHostByID(hostID).Fenced
+		return final == nil || !slices.Contains(final.ListHostIDs(), hostID) || !refusesPorts()
 	}, func() *Error {
+		if !t.GetHostByID(hostID).Fenced {
+			return syntax.NewError(CodeStateConflict, field, "host %q is draining, so it accepts no new port: undrain it first", t.getHostName(hostID))
+		}
 		return syntax.NewError(CodeStateConflict, field, "host %q is fenced, so other switches would drop the port's packets: unfence it first",
 			t.getHostName(hostID))
 	})
@@ -245,19 +260,26 @@ func (t *transaction) movePort(operation *apitypes.Operation, port *Port) (err *
 
 func (t *transaction) beginMigration(operation *apitypes.Operation, port *Port) *Error {
 	hostID, err := t.resolveOptionalHostID("host", operation.Host)
-	switch {
-	case err != nil:
+	if err := cmp.Or(err, t.checkMigratable(port)); err != nil {
 		return err
+	}
+	if port.HostID == hostID {
+		return syntax.NewError(CodeStateConflict, "host", "port %q is already on host %q", port.Name, operation.Host)
+	}
+	port.MigrationHostID = hostID
+	return nil
+}
+
+func (t *transaction) checkMigratable(port *Port) *Error {
+	switch {
 	case port.HostID == 0:
 		return syntax.NewError(CodeStateConflict, "name", "port %q is not bound to a host", port.Name)
 	case port.MigrationHostID != 0:
 		return syntax.NewError(CodeStateConflict, "name", "port %q is already migrating to host %q",
 			port.Name, t.getHostName(port.MigrationHostID))
-	case port.HostID == hostID:
-		return syntax.NewError(CodeStateConflict, "host", "port %q is already on host %q", port.Name, operation.Host)
+	default:
+		return nil
 	}
-	port.MigrationHostID = hostID
-	return nil
 }
 
 func (t *transaction) endMigration(operation *apitypes.Operation, port *Port) *Error {

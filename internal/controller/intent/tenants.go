@@ -34,17 +34,18 @@ func init() {
 	defineOperations(tenantKind, map[string]operationDescriptor{
 		apitypes.OperationTenantCreate: {
 			level: Level1, effect: effectCreate, execute: t.createTenant, validate: validateTenantCreation, estimateCost: countOwnItems,
-			required: fieldTenant, optional: fieldNetworks | fieldQuota,
+			role: apitypes.RoleOrchestrator, required: fieldTenant, optional: fieldNetworks | fieldQuota,
 		},
 		apitypes.OperationTenantUpdate: {
 			level: Level1, effect: effectUpdate, execute: t.updateTenant, estimateCost: countOwnItems,
-			required: fieldTenant | fieldQuota, optional: fieldUpdateFields,
+			role: apitypes.RoleOrchestrator, required: fieldTenant | fieldQuota, optional: fieldUpdateFields,
 		},
 		apitypes.OperationTenantCheck: {
 			level: Level1, effect: effectNone, execute: t.checkTenant, estimateCost: countOwnItems, role: apitypes.RoleTenant, required: fieldTenant,
 		},
 		apitypes.OperationTenantDelete: {
-			level: Level1, effect: effectDelete, execute: t.deleteTenant, estimateCost: countTenantRecords, required: fieldTenant,
+			level: Level1, effect: effectDelete, execute: t.deleteTenant, estimateCost: countTenantRecords,
+			role: apitypes.RoleOrchestrator, required: fieldTenant,
 		},
 	})
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/btree"
 
@@ -30,7 +32,14 @@ var tokenKind = &recordKind[Token]{
 	updateSharedIndexes: (*State).replaceToken,
 }
 
+// tokenRoleLevels has the feature level that introduced each role of a token.
+var tokenRoleLevels = map[string]int{
+	apitypes.RoleAdministrator: Level1, apitypes.RoleReadOnly: Level1, apitypes.RoleTenant: Level1, apitypes.RoleJoin: Level1,
+	apitypes.RoleOrchestrator: Level4,
+}
+
 func init() {
+	defineNestedField("token.role", Level4, func(o *apitypes.Operation) bool { return o.Token != nil && tokenRoleLevels[o.Token.Role] == Level4 })
 	defineOperations(tokenKind, map[string]operationDescriptor{
 		apitypes.OperationTokenCreate: {
 			level: Level1, effect: effectCreate, execute: (*transaction).createToken, validate: validateTokenExpiry, estimateCost: countOwnItems,
@@ -47,7 +56,7 @@ func (t *transaction) createToken(operation *apitypes.Operation) *Error {
 	if err := cmp.Or(
 		syntax.ValidateName("token.name", input.Name),
 		syntax.ValidateOptionalName("token.host", input.Host),
-		validateTokenRole(input),
+		validateTokenRole(input, t.FeatureLevel()),
 	); err != nil {
 		return err
 	}
@@ -77,10 +86,12 @@ func (t *transaction) createToken(operation *apitypes.Operation) *Error {
 	return nil
 }
 
-func validateTokenRole(token *apitypes.Token) *Error {
-	switch {
-	case !slices.Contains([]string{apitypes.RoleAdministrator, apitypes.RoleReadOnly, apitypes.RoleTenant, apitypes.RoleJoin}, token.Role):
+func validateTokenRole(token *apitypes.Token, featureLevel int) *Error {
+	switch level := tokenRoleLevels[token.Role]; {
+	case level != Level1 && featureLevel < Level4:
 		return syntax.NewInvalidError("token.role", token.Role, "administrator, read-only, tenant or join")
+	case level == 0:
+		return syntax.NewInvalidError("token.role", token.Role, "one of "+strings.Join(slices.Sorted(maps.Keys(tokenRoleLevels)), ", "))
 	case (token.Role == apitypes.RoleTenant) != (token.Tenant != ""):
 		return syntax.NewInvalidError("token.tenant", token.Tenant, "a tenant name if and only if the role is tenant")
 	case token.Role != apitypes.RoleJoin && token.Host != "":

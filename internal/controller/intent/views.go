@@ -15,7 +15,7 @@ func formatHost(host *Host) apitypes.Host {
 	return apitypes.Host{
 		ID: host.ID, Version: host.Version, Name: host.Name, Rack: host.Rack,
 		TunnelAddress: host.TunnelAddress.String(), Fenced: host.Fenced,
-		PrivilegedTunnelPort: host.HasPrivilegedTunnelPort, TunnelMTU: int(host.TunnelMTU), Gateway: host.IsGateway,
+		PrivilegedTunnelPort: host.HasPrivilegedTunnelPort, TunnelMTU: int(host.TunnelMTU), Gateway: host.IsGateway, Draining: host.IsDraining,
 	}
 }
 
@@ -75,6 +75,7 @@ func formatPortRecord(names nameResolver, viewer Actor, port *Port) apitypes.Por
 	}
 	if !viewer.IsTenant() {
 		result.Host, result.MigrationHost = names.getHostName(port.HostID), names.getHostName(port.MigrationHostID)
+		result.GrantedHosts, result.MigrationOffered = formatGrantedHosts(names, port), port.IsMigrationOffered
 	}
 	return result
 }

@@ -76,6 +76,11 @@ func (g *Generator) generateOperation() apitypes.Operation {
 				apitypes.OperationMigrationComplete, apitypes.OperationMigrationAbort),
 			Tenant: tenant, Name: port,
 		}},
+		{1, apitypes.Operation{Type: apitypes.OperationPortGrant, Tenant: tenant, Name: port, Hosts: []string{host}}},
+		{1, apitypes.Operation{Type: g.chooseValue(apitypes.OperationMigrationOffer, apitypes.OperationMigrationWithdraw), Tenant: tenant, Name: port}},
+		{1, apitypes.Operation{
+			Type: g.chooseValue(apitypes.OperationHostDrain, apitypes.OperationHostUndrain, apitypes.OperationHostUndrain), Name: host,
+		}},
 		{2, apitypes.Operation{Type: apitypes.OperationPortRegroup, Tenant: tenant, Name: port, Groups: groups}},
 		{4, apitypes.Operation{
 			Type: apitypes.OperationPortUpdate, Tenant: tenant, Name: port, Disabled: new(g.random.IntN(2) == 0),

@@ -21,7 +21,7 @@ type Host struct {
 	TunnelMTU               uint16 // The largest guest MTU that the tunnel carries; 0 if unknown.
 	EnrolledVersion         uint64
 
-	IsGateway bool // False below feature level 4.
+	IsGateway, IsDraining bool // False below feature level 4.
 }
 
 // GetBinding returns the host as table entries name it.
@@ -51,7 +51,7 @@ func encodeHost(h *Host, _ *MessageBuffers) *storedpb.Host {
 		Id: h.ID, Version: h.Version, Name: h.Name, CreatedVersion: h.CreatedVersion, Rack: h.Rack,
 		TunnelIp: h.TunnelAddress.Addr().AsSlice(), TunnelPort: uint32(h.TunnelAddress.Port()), Fenced: h.Fenced,
 		HasPrivilegedTunnelPort: h.HasPrivilegedTunnelPort, TunnelMtu: uint32(h.TunnelMTU), EnrolledVersion: h.EnrolledVersion,
-		IsGateway: h.IsGateway,
+		IsGateway: h.IsGateway, IsDraining: h.IsDraining,
 	}
 }
 
@@ -60,6 +60,6 @@ func decodeHost(m *storedpb.Host) *Host {
 		ID: m.Id, Version: m.Version, Name: m.Name, CreatedVersion: m.CreatedVersion, Rack: m.Rack,
 		TunnelAddress: netip.AddrPortFrom(decodeAddress(m.TunnelIp), uint16(m.TunnelPort)), Fenced: m.Fenced,
 		HasPrivilegedTunnelPort: m.HasPrivilegedTunnelPort, TunnelMTU: uint16(m.TunnelMtu), EnrolledVersion: m.EnrolledVersion,
-		IsGateway: m.IsGateway,
+		IsGateway: m.IsGateway, IsDraining: m.IsDraining,
 	}
 }

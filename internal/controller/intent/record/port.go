@@ -30,6 +30,10 @@ type Port struct {
 	EarlierHostIDs [3]uint64 // The former hosts before that one, the latest first; then zeros.
 	MoveCount      uint64    // The number of times that the port has left a host.
 
+	// Zero below feature level 4.
+	GrantedHostIDs     []uint64 // Sorted. They may be decommissioned.
+	IsMigrationOffered bool     // Only while the port has exactly one host.
+
 	// Outside has at most one of its fields, and none below feature level 4.
 	Outside flowtable.OutsideAccess
 	// VirtualPublicAddresses holds those of the virtual IPs that have the port as a candidate.
@@ -118,7 +122,7 @@ func encodePort(p *Port, buffers *MessageBuffers) *storedpb.Port {
 	buffers.port = storedpb.Port{
 		Id: p.ID, Version: p.Version, Name: p.Name, NetworkId: p.NetworkID,
 		HostId: p.HostID, MigrationHostId: p.MigrationHostID, PreviousHostId: p.PreviousHostID,
-		EarlierHostIds: p.listEarlierHostIDs(), MoveCount: p.MoveCount,
+		EarlierHostIds: p.listEarlierHostIDs(), MoveCount: p.MoveCount, GrantedHostIds: p.GrantedHostIDs, IsMigrationOffered: p.IsMigrationOffered,
 		Addresses: addresses, Groups: p.Groups, Mac: p.MAC[:], Disabled: p.Disabled,
 		MaxBitsPerSecond: p.Limits.BitsPerSecond, MaxPacketsPerSecond: p.Limits.PacketsPerSecond,
 		MaxNewConnectionsPerSecond: p.Limits.NewConnectionsPerSecond, MaxConcurrentConnections: p.Limits.ConcurrentConnections,
@@ -133,6 +137,7 @@ func (p *Port) overwrite(m *storedpb.Port) *Port {
 	*p = Port{
 		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId,
 		HostID: m.HostId, MigrationHostID: m.MigrationHostId, PreviousHostID: m.PreviousHostId, MoveCount: m.MoveCount,
+		GrantedHostIDs: m.GrantedHostIds, IsMigrationOffered: m.IsMigrationOffered,
 		Addresses: collection.MapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled, Outside: decodeOutsideAccess(m),
 		VirtualPublicAddresses: collection.MapSlice(m.VirtualPublicAddresses, decodeAddress),
 		Limits: apitypes.PortLimits{

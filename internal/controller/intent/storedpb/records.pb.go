@@ -7,12 +7,13 @@
 package storedpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	machinepb "norvale.example/fabric/internal/controller/intent/machinepb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	machinepb "norvale.example/fabric/internal/controller/intent/machinepb"
 )
 
 const (
@@ -276,6 +277,7 @@ type Host struct {
 	TunnelMtu               uint32                 `protobuf:"varint,10,opt,name=tunnel_mtu,json=tunnelMtu,proto3" json:"tunnel_mtu,omitempty"`
 	EnrolledVersion         uint64                 `protobuf:"varint,11,opt,name=enrolled_version,json=enrolledVersion,proto3" json:"enrolled_version,omitempty"`
 	IsGateway               bool                   `protobuf:"varint,12,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
+	IsDraining              bool                   `protobuf:"varint,40,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -390,6 +392,13 @@ func (x *Host) GetEnrolledVersion() uint64 {
 func (x *Host) GetIsGateway() bool {
 	if x != nil {
 		return x.IsGateway
+	}
+	return false
+}
+
+func (x *Host) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
 	}
 	return false
 }
@@ -691,6 +700,8 @@ type Port struct {
 	MaxConcurrentConnections   uint64                 `protobuf:"varint,15,opt,name=max_concurrent_connections,json=maxConcurrentConnections,proto3" json:"max_concurrent_connections,omitempty"`
 	EarlierHostIds             []uint64               `protobuf:"varint,16,rep,packed,name=earlier_host_ids,json=earlierHostIds,proto3" json:"earlier_host_ids,omitempty"`
 	MoveCount                  uint64                 `protobuf:"varint,17,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	GrantedHostIds             []uint64               `protobuf:"varint,40,rep,packed,name=granted_host_ids,json=grantedHostIds,proto3" json:"granted_host_ids,omitempty"`
+	IsMigrationOffered         bool                   `protobuf:"varint,41,opt,name=is_migration_offered,json=isMigrationOffered,proto3" json:"is_migration_offered,omitempty"`
 	AllocationId               uint64                 `protobuf:"varint,18,opt,name=allocation_id,json=allocationId,proto3" json:"allocation_id,omitempty"`
 	PublicAddress              []byte                 `protobuf:"bytes,19,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	// 0 under one-to-one NAT.
@@ -847,6 +858,20 @@ func (x *Port) GetMoveCount() uint64 {
 		return x.MoveCount
 	}
 	return 0
+}
+
+func (x *Port) GetGrantedHostIds() []uint64 {
+	if x != nil {
+		return x.GrantedHostIds
+	}
+	return nil
+}
+
+func (x *Port) GetIsMigrationOffered() bool {
+	if x != nil {
+		return x.IsMigrationOffered
+	}
+	return false
 }
 
 func (x *Port) GetAllocationId() uint64 {
@@ -1896,7 +1921,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\rscope_history\x18( \x03(\v2\x1d.fabric.stored.HistoryElementR\fscopeHistory\x129\n" +
 	"\vvirtual_ips\x18\x18 \x03(\v2\x18.fabric.stored.VirtualIpR\n" +
 	"virtualIps\x12,\n" +
-	"\x06routes\x18\x19 \x03(\v2\x14.fabric.stored.RouteR\x06routes\"\xfd\x02\n" +
+	"\x06routes\x18\x19 \x03(\v2\x14.fabric.stored.RouteR\x06routes\"\x9e\x03\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1913,7 +1938,9 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	" \x01(\rR\ttunnelMtu\x12)\n" +
 	"\x10enrolled_version\x18\v \x01(\x04R\x0fenrolledVersion\x12\x1d\n" +
 	"\n" +
-	"is_gateway\x18\f \x01(\bR\tisGateway\"\xa3\x03\n" +
+	"is_gateway\x18\f \x01(\bR\tisGateway\x12\x1f\n" +
+	"\vis_draining\x18( \x01(\bR\n" +
+	"isDraining\"\xa3\x03\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1940,7 +1967,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x05cidrs\x18\x05 \x03(\v2\x15.fabric.stored.PrefixR\x05cidrs\x12\x10\n" +
 	"\x03mtu\x18\x06 \x01(\rR\x03mtu\x12\x1f\n" +
 	"\vdns_servers\x18\a \x03(\fR\n" +
-	"dnsServers\"\x97\x06\n" +
+	"dnsServers\"\xf3\x06\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1961,7 +1988,9 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x1amax_concurrent_connections\x18\x0f \x01(\x04R\x18maxConcurrentConnections\x12(\n" +
 	"\x10earlier_host_ids\x18\x10 \x03(\x04R\x0eearlierHostIds\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x11 \x01(\x04R\tmoveCount\x12#\n" +
+	"move_count\x18\x11 \x01(\x04R\tmoveCount\x12(\n" +
+	"\x10granted_host_ids\x18( \x03(\x04R\x0egrantedHostIds\x120\n" +
+	"\x14is_migration_offered\x18) \x01(\bR\x12isMigrationOffered\x12#\n" +
 	"\rallocation_id\x18\x12 \x01(\x04R\fallocationId\x12%\n" +
 	"\x0epublic_address\x18\x13 \x01(\fR\rpublicAddress\x12*\n" +
 	"\x11first_shared_port\x18\x14 \x01(\rR\x0ffirstSharedPort\x128\n" +
