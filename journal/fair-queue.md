@@ -38,6 +38,22 @@ Those runs lasted 30 s, on 16 CPUs beside other work.
 A profile of the first 2 s showed one more cause, which no admission sees: a batch of 1,000 rejected transactions held the applier for 87 ms. Each
 conflict check decoded 33 rules before it searched an index that already existed. It now searches first, and a long batch is followed by a pause.
 
+## The bounds of the throttle's tests
+
+The first tests of the fair queues had looser bounds than those of 0.3.0. These are back:
+
+| Test | Loosened | Restored | Change of the product |
+| --- | --- | --- | --- |
+| One tenant's retried revocations in 8 s | 165 | 40 | Above four attempts a second, only four revocations a second are urgent. |
+| Urgent requests at the start of a flood | 15 | 13 | Attempts are counted with an exponential decay again. |
+| Requests of 50 ms until their sender floods | 8 | 5 | The allowance for waits is 1 s instead of 2 s. |
+| Reads of 1 ms that do not wait | 20 | 50 | Small reads have a burst of 50 ms of work. |
+| The least cost that a pause follows | 100 ms | 50 ms | None |
+
+One is **not** restored. Twenty tenants flooded 0.3.0 with 500 requests a second each, and the test now has them at the default limit of 2,000. The region's ten busy tenants
+send 400 changes a second each, and a query for the enforcement of each would make that 8,000 requests. A rule that catches 10,000 would leave them no margin,
+and as flooding tenants they would get 625 requests a second.
+
 ## Measurements
 
 Admitting, charging and releasing a request takes 0.68 µs with 100,000 accounts (`BenchmarkAdmission`, on a loaded machine).

@@ -97,8 +97,10 @@ type pacedAccount struct {
 	// finishTags holds, for each bucket, the virtual time at which the account's work ends. They include pendingCosts, the predictions
 	// of the tickets that have not been released.
 	finishTags, pendingCosts [bucketKindCount]time.Duration
-	// These meter the paced requests, their waits, the stalls of the applier, and the attempts to send an urgent request.
-	load, waits, stalls, urgentAttempts meter
+	// These meter the paced requests, their waits, and the stalls of the applier.
+	load, waits, stalls meter
+	// These count the attempts to send an urgent request, and those that entered an urgent bucket. Both decay with rateWindow.
+	urgentAttemptCount, urgentCount float64
 	// urgentStartTime ends the suspension of urgent requests that follows a stall during one of them.
 	urgentStartTime   instant
 	activeUrgentCount int
@@ -110,9 +112,7 @@ type pacedAccount struct {
 func (a *pacedAccount) isHeavy(now instant) bool { return a.load.getDelay(now) > rateWindow }
 
 // hasFrequentAttempts reports whether the account attempts more than one urgent request in urgentInterval.
-func (a *pacedAccount) hasFrequentAttempts(now instant) bool {
-	return a.urgentAttempts.getDelay(now) > rateWindow
-}
+func (a *pacedAccount) hasFrequentAttempts() bool { return a.urgentAttemptCount > maxUrgentCount }
 
 func (a *account) getPaced() *pacedAccount {
 	if a.paced == nil {
@@ -130,6 +130,10 @@ func (a *account) applyDecay(isFlooding bool, now instant) {
 	elapsed := now - a.updateTime
 	decay := getDecayFactor(elapsed, usageTimeConstant)
 	a.usage, a.refusalCount, a.updateTime = time.Duration(float64(a.usage)*decay), a.refusalCount*decay, now
+	if paced := a.paced; paced != nil && paced.urgentAttemptCount > 0 {
+		urgentDecay := getDecayFactor(elapsed, rateWindow)
+		paced.urgentAttemptCount, paced.urgentCount = paced.urgentAttemptCount*urgentDecay, paced.urgentCount*urgentDecay
+	}
 	if a.meanCosts == [2]time.Duration{} {
 		return
 	}

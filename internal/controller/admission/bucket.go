@@ -42,8 +42,10 @@ const (
 	// bucketWindow bounds the predicted cost in progress in one bucket, unless it is that of a single request.
 	bucketWindow = 2 * LargeCost
 	// A bucket may use this much unused time later. Tenants get little, because those that start at once would all use it.
-	tenantBurst   = 50 * time.Millisecond
-	operatorBurst = 500 * time.Millisecond
+	// Small reads get more, because no change waits for them.
+	tenantBurst    = 50 * time.Millisecond
+	smallReadBurst = 250 * time.Millisecond
+	operatorBurst  = 500 * time.Millisecond
 
 	// urgentOverdraft exceeds the pause that one small request of a flooding tenant causes.
 	urgentOverdraft = time.Second
@@ -102,6 +104,8 @@ func (b *bucket) consumeShare(cost time.Duration, floodingCount int, now instant
 	switch {
 	case b.origin.IsOperator():
 		burst = operatorBurst
+	case b.kind == bucketSmall && b.class == ClassRead:
+		burst = smallReadBurst
 	case b.kind == bucketLarge:
 		maxDelay = maxTenantPause
 	case b.kind == bucketFloodingLarge && b.class == ClassWrite:

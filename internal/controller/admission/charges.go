@@ -63,6 +63,9 @@ func (q *FairQueue) AddCharge(charge Charge) (isPaced bool) {
 		cost = charge.Cost
 	}
 	b.consumeShare(cost, q.flooding.count(now), now)
+	if b.kind == bucketFloodingSmall && key.Class == ClassWrite {
+		q.batchShare.addDelay(cost*b.getSlowdown(cost, q.flooding.count(now)), tenantBurst, maxStallPause, now)
+	}
 	// An urgent request, or a large one among many small ones, was admitted by the share of small requests.
 	if small := selectBucketKind(0, isFlooding); !charge.IsBulk && small != b.kind && (wasSmall || isFlooding && key.Class == ClassWrite) {
 		q.getBucket(key, small).consumeShare(min(cost, minStallCost), q.flooding.count(now), now)

@@ -18,8 +18,10 @@ const (
 	maxActiveCount = 32
 	// accountLifetime is the least time for which an unused account is kept.
 	accountLifetime = 3 * usageTimeConstant
-	// A flooding tenant's small requests are urgent while it attempts at most one in urgentInterval.
+	// A flooding tenant's small requests are urgent while it attempts at most one in urgentInterval. If it attempts more, only
+	// that many revocations are.
 	urgentInterval = 250 * time.Millisecond
+	maxUrgentCount = float64(rateWindow / urgentInterval)
 )
 
 // A FairQueue admits the small requests of light accounts at once. Any other request waits in a bucket of its class, which bounds
@@ -37,7 +39,9 @@ type FairQueue struct {
 	buckets         map[bucketKey]*bucket
 	flooding        floodingSet
 	// totalShare meters the paced work of all tenants that do not flood.
-	totalShare         meter
+	totalShare meter
+	// batchShare is the share of flooding tenants' small writes, without the limit of maxPause, which one batch can exceed.
+	batchShare         meter
 	totalCosts         [classCount]time.Duration
 	lastLightWriteTime instant
 	sequence           uint64
@@ -56,6 +60,8 @@ type Request struct {
 	IsEstimateReliable bool
 	// IsRevocation means that the request only deletes rules, peerings or ports.
 	IsRevocation bool
+
+	isBatch bool
 }
 
 // MaxEstimate is an estimate above which a request is certain to run alone in its bucket.
@@ -63,6 +69,7 @@ const MaxEstimate = 2 * bucketWindow
 
 // AddEstimate makes r stand for one more transaction. An operator's batch of ordinary transactions is small at any length.
 func (r *Request) AddEstimate(estimate time.Duration) {
+	r.isBatch = r.isBatch || estimate > 0
 	if r.Origin.IsOperator() {
 		r.Estimate, estimate = max(r.Estimate, freeCost), max(estimate-freeCost, 0)
 	}
@@ -216,15 +223,15 @@ func (t *Ticket) countUrgentAttempt(now instant) bool {
 	if !request.IsEstimateReliable || request.IsBulk || request.Estimate > LargeCost {
 		return false
 	}
-	owner.urgentAttempts.addDelay(urgentInterval, 0, 2*rateWindow, now)
-	return now >= owner.urgentStartTime && (request.IsRevocation || !owner.hasFrequentAttempts(now))
+	owner.urgentAttemptCount = min(owner.urgentAttemptCount+1, 2*maxUrgentCount)
+	return now >= owner.urgentStartTime && (!owner.hasFrequentAttempts() || request.IsRevocation && owner.urgentCount+1 <= maxUrgentCount)
 }
 
 // selectUrgentBucket denies bucketReserved to the other changes of a heavy account, which could use that share on every replica.
 func (q *FairQueue) selectUrgentBucket(t *Ticket, now instant) *bucket {
 	owner, urgent, reserved := t.owner.paced, q.getBucket(t.request.AccountKey, bucketUrgent), q.getBucket(t.request.AccountKey, bucketReserved)
 	switch {
-	case owner.hasFrequentAttempts(now):
+	case owner.hasFrequentAttempts():
 		return q.getBucket(t.request.AccountKey, bucketFrequent)
 	case (t.request.IsRevocation || !owner.isHeavy(now)) && urgent.getDelay(owner, now) > max(reserved.getDelay(owner, now), 0):
 		return reserved
@@ -259,6 +266,9 @@ func (q *FairQueue) placeTicket(t *Ticket, now instant) {
 	if !isOpen() && (request.MustNotWait || b.getDelay(paced, now) > queueTimeout || b.waiting.Len() > 0 && ownDelay > queueTimeout) {
 		t.refuse()
 		return
+	}
+	if b.kind.isUrgent() {
+		paced.urgentCount++
 	}
 	q.sequence++
 	paced.finishTags[b.kind] = max(paced.finishTags[b.kind], b.virtualTime)
@@ -307,6 +317,10 @@ func (q *FairQueue) dispatchTickets(b *bucket, now instant) {
 			q.placeTicket(t, now)
 			continue
 		}
+		if q.exceedsBatchShare(t, now) {
+			q.refuseWaitingTicket(t, now)
+			return
+		}
 		if delay := b.getDelay(t.owner.paced, now); delay > 0 {
 			q.setTimer(b, delay)
 			return
@@ -353,11 +367,16 @@ func (q *FairQueue) endWait(t *Ticket) {
 		t.owner.paced.blocked = slices.DeleteFunc(t.owner.paced.blocked, func(other *Ticket) bool { return other == t })
 		t.refuse()
 	case ticketWaiting:
-		t.bucket.waiting.Delete(t)
-		t.refuse()
-		q.withdrawTicket(t, now)
+		q.refuseWaitingTicket(t, now)
 	case ticketAdmitted, ticketRefused:
 	}
+}
+
+// refuseWaitingTicket also dispatches the other tickets of the bucket.
+func (q *FairQueue) refuseWaitingTicket(t *Ticket, now instant) {
+	t.bucket.waiting.Delete(t)
+	t.refuse()
+	q.withdrawTicket(t, now)
 }
 
 // withdrawTicket undoes reserve, and lets the tickets proceed that waited for t.

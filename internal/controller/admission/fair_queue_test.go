@@ -359,14 +359,15 @@ func TestTenantsThatStartAtOnceGetOnlyTheShareOfOneBucket(t *testing.T) {
 }
 
 func TestLargeWritesDoNotFollowAStallAtOnce(t *testing.T) {
-	const cost = 100 * time.Millisecond
+	const cost = 50 * time.Millisecond
+	const pause = (cost-freeCost)*bucketSlowdown - tenantBurst
 	for name, test := range map[string]struct {
 		request  Request
 		expected time.Duration
 	}{
-		"same tenant":     {Request{AccountKey: AccountKey{Tenant: "first"}, Estimate: MaxEstimate}, maxTenantPause},
-		"idle tenant":     {Request{AccountKey: AccountKey{Tenant: "idle"}, Estimate: MaxEstimate}, maxTenantPause},
-		"flooding tenant": {Request{AccountKey: AccountKey{Tenant: "flooding"}, Estimate: MaxEstimate}, maxTenantPause},
+		"same tenant":     {Request{AccountKey: AccountKey{Tenant: "first"}, Estimate: MaxEstimate}, pause},
+		"idle tenant":     {Request{AccountKey: AccountKey{Tenant: "idle"}, Estimate: MaxEstimate}, pause},
+		"flooding tenant": {Request{AccountKey: AccountKey{Tenant: "flooding"}, Estimate: MaxEstimate}, pause},
 		"revocation":      {Request{AccountKey: AccountKey{Tenant: "first"}, Estimate: usualCost}, 0},
 		"operator":        {Request{AccountKey: AccountKey{Tenant: "first", Origin: OriginAdministrator}, Estimate: MaxEstimate}, 0},
 	} {
@@ -390,7 +391,7 @@ func TestPausesDoNotHideAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost = 50 * time.Millisecond
 		s := newSimulation()
-		for range 8 {
+		for range 5 {
 			s.runQuietTenant(t, time.Millisecond)
 			_, _ = s.runRequest("heavy", cost, cost)
 		}
@@ -474,15 +475,15 @@ func TestUrgentRequestsPassAClosedBucketWithinAShare(t *testing.T) {
 		isRevocation, isOverdrawn bool
 	}{
 		"few requests":                           {1, 3, usualCost, 24, 24, false, false},
-		"flood":                                  {1, 8, usualCost, 0, 15, false, false},
+		"flood":                                  {1, 8, usualCost, 0, 13, false, false},
 		"unforeseen stalls":                      {1, 3, 2 * minStallCost, 1, 1, false, false},
 		"many tenants":                           {100, 3, usualCost, 18, 23, false, false},
-		"retried revocations":                    {1, 50, usualCost, 24, 165, true, false},
+		"retried revocations":                    {1, 50, usualCost, 24, 40, true, false},
 		"revocations of many tenants":            {100, 50, usualCost, 18, 23, true, false},
 		"overdrawn, few revocations":             {1, 3, usualCost, 24, 24, true, true},
 		"overdrawn, flood":                       {1, 8, usualCost, 0, 13, false, true},
 		"overdrawn, unforeseen stalls":           {1, 3, 2 * minStallCost, 1, 1, true, true},
-		"overdrawn, retried revocations":         {1, 50, usualCost, 24, 165, true, true},
+		"overdrawn, retried revocations":         {1, 50, usualCost, 24, 40, true, true},
 		"overdrawn, revocations of many tenants": {100, 50, usualCost, 18, 23, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -522,17 +523,22 @@ func TestUrgentRequestsPassAClosedBucketWithinAShare(t *testing.T) {
 	}
 }
 
-// runFloodingBatch sends 500 small transactions of a flooding tenant, which cost a millisecond each.
-func (s *simulation) runFloodingBatch(tenant string) {
-	const length = 500
-	s.MarkFlooding(tenant)
-	request := Request{AccountKey: AccountKey{Tenant: tenant}, Estimate: length * usualCost, MustNotWait: true}
-	if ticket, err := s.Acquire(context.Background(), request); err == nil {
-		for range length {
-			s.AddCharge(Charge{AccountKey: request.AccountKey, Cost: time.Millisecond})
-		}
-		ticket.Release()
+// runBatch sends length small transactions. Like the API, it lets a refusal make the tenant flood.
+func (s *simulation) runBatch(tenant string, length int, cost time.Duration) error {
+	request := Request{AccountKey: AccountKey{Tenant: tenant}, Estimate: usualCost, IsEstimateReliable: true, MustNotWait: true}
+	for range length - 1 {
+		request.AddEstimate(usualCost)
 	}
+	ticket, err := s.Acquire(context.Background(), request)
+	if err != nil {
+		s.MarkFlooding(tenant)
+		return err
+	}
+	for range length {
+		s.AddCharge(Charge{AccountKey: request.AccountKey, Cost: cost})
+	}
+	ticket.Release()
+	return nil
 }
 
 func TestBatchesOfAFloodingTenantDelayNoUrgentRequest(t *testing.T) {
@@ -540,13 +546,16 @@ func TestBatchesOfAFloodingTenantDelayNoUrgentRequest(t *testing.T) {
 		{AccountKey: AccountKey{Tenant: "heavy"}, IsRevocation: true},
 		{AccountKey: AccountKey{Tenant: "other"}, IsRevocation: true},
 		{AccountKey: AccountKey{Tenant: "other"}},
+		{AccountKey: AccountKey{Tenant: "other"}, isBatch: true},
+		{AccountKey: AccountKey{Tenant: "heavy"}, IsRevocation: true, isBatch: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newSimulation()
 			request.Estimate, request.IsEstimateReliable, request.MustNotWait = usualCost, true, true
 			for range 20 {
 				s.MarkFlooding("other")
-				s.runFloodingBatch("heavy")
+				s.MarkFlooding("heavy")
+				_ = s.runBatch("heavy", 500, time.Millisecond)
 				ticket, err := s.Acquire(t.Context(), request)
 				require.NoError(t, err, "%+v", request)
 				s.AddCharge(Charge{AccountKey: request.AccountKey, Cost: usualCost})
@@ -586,16 +595,48 @@ func TestFrequentRevocationsDelayNoUrgentRequestOfAnotherTenant(t *testing.T) {
 
 func TestBatchesOfFloodingTenantsStayWithinTheirShare(t *testing.T) {
 	const duration = time.Minute
-	var totalCost time.Duration
+	for _, test := range []struct {
+		tenantCount, length int
+		cost, slowdown      time.Duration
+	}{
+		{1, 500, time.Millisecond, bucketSlowdown}, {20, 500, time.Millisecond, maxSmallSlowdown},
+		{1, 130, LargeCost, bucketSlowdown}, {8, 130, LargeCost, maxSmallSlowdown}, // These are small enough to be urgent.
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSimulation()
+			sendBatches := func(duration time.Duration) {
+				for range duration / (2 * urgentInterval) {
+					for index := range test.tenantCount {
+						s.MarkFlooding(fmt.Sprint(index))
+					}
+					for index := range test.tenantCount {
+						_ = s.runBatch(fmt.Sprint(index), test.length, test.cost)
+					}
+					time.Sleep(2 * urgentInterval)
+				}
+			}
+			sendBatches(duration) // Each tenant's first urgent batch passes, because its account has no usage yet.
+			startCost := s.GetTotalCost(ClassWrite)
+			sendBatches(10 * duration)
+			require.InEpsilon(t, 10*duration/test.slowdown, s.GetTotalCost(ClassWrite)-startCost, 0.25, "%+v", test)
+			require.LessOrEqual(t, s.GetTotalCost(ClassWrite)-startCost, 10*duration/test.slowdown+time.Second, "%+v", test)
+		})
+	}
+}
+
+func TestQueueOfOrdinaryChangesRecoversFromFlooding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSimulation()
-		for range duration / time.Second {
-			s.runFloodingBatch("heavy")
-			time.Sleep(time.Second)
+		s.MarkFlooding("acme")
+		require.NoError(t, s.runBatch("acme", 500, time.Millisecond))
+		require.ErrorIs(t, s.runBatch("acme", 256, usualCost), ErrThrottled)
+		time.Sleep(500 * time.Millisecond * bucketSlowdown)
+		for range 2 * floodingPeriod / time.Second { // 512 changes a second, which is the default rate limit.
+			require.NoError(t, s.runBatch("acme", 256, usualCost))
+			time.Sleep(time.Second / 2)
 		}
-		totalCost = s.GetTotalCost(ClassWrite)
+		require.False(t, s.IsFlooding("acme"))
 	})
-	testutil.ExpectKnownBug(t, "flooding-batches-exceed-share", totalCost <= duration/bucketSlowdown+time.Second)
 }
 
 func TestNoticesArePacedWithoutMakingTheirTargetFlood(t *testing.T) {
@@ -615,7 +656,7 @@ func TestNoticesArePacedWithoutMakingTheirTargetFlood(t *testing.T) {
 			require.False(t, fairQueue.IsFlooding("acme"))
 		}
 		require.Greater(t, watchDelay, 4*time.Second, "notices must not exceed the share of a bucket")
-		for range (rateWindow/lightSlowdown + tenantBurst/bucketSlowdown) / time.Millisecond { // The light share, and the whole burst of its bucket.
+		for range 50 { // The account becomes heavy, and the share of its bucket is unused.
 			require.Zero(t, measureWait(OriginTenant))
 		}
 	})

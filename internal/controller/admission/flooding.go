@@ -18,8 +18,11 @@ const (
 	totalOverdraft = time.Second
 	// A bucket is contended while contendedAccountCount other accounts wait in it.
 	contendedAccountCount = 3
-	// An account is backlogged once it has waited in buckets during 1/waitSlowdown of the time.
-	waitSlowdown = 3
+	// An account is backlogged once it has waited in buckets during 1/waitSlowdown of the time, and of waitOverdraft more.
+	waitSlowdown  = 3
+	waitOverdraft = time.Second
+	// batchOverdraft exceeds the pause that single requests cause, which would otherwise keep every batch out.
+	batchOverdraft = 2 * bucketWindow * maxSmallSlowdown
 	// A stall is a transaction that occupies the applier for over minStallCost. A tenant gets stallAllowance of them in stallWindow.
 	minStallCost   = 20 * time.Millisecond
 	stallAllowance = 300 * time.Millisecond
@@ -87,12 +90,20 @@ func (q *FairQueue) detectFlooding(t *Ticket, b *bucket, isFlooding bool, now in
 		return false
 	}
 	isRepeated := owner.pendingCosts[b.kind] > 0 || owner.isHeavy(now)
-	isBacklogged := (isFlooding || owner.waits.getDelay(now) > rateWindow) && b.getDelay(owner, now) > 0
+	isBacklogged := (isFlooding || owner.waits.getDelay(now) > waitOverdraft) && b.getDelay(owner, now) > 0
 	if isBacklogged || !isFlooding && isRepeated && isContended(b, t.owner) {
 		q.markFlooding(t.request.Tenant, floodingPeriod, now)
 		return !isFlooding
 	}
 	return false
+}
+
+// exceedsBatchShare reports whether t is a flooding tenant's batch that must be refused. Its bucket is selected by the sum of its
+// estimates, but its transactions are charged one by one, as small requests. An urgent batch passes if it only
+// revokes, or if its account is below MinBusyShare.
+func (q *FairQueue) exceedsBatchShare(t *Ticket, now instant) bool {
+	isExempt := t.isUrgent && (t.request.IsRevocation || t.owner.usage < minBusyUsage)
+	return t.request.isBatch && t.bucket.kind >= bucketFloodingSmall && !isExempt && q.batchShare.getDelay(now) > batchOverdraft
 }
 
 // isContended reports whether contendedAccountCount accounts other than owner wait in b.
