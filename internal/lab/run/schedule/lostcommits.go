@@ -54,11 +54,17 @@ func (r *run) checkSavedWrites() {
 
 func (r *run) isElectionBlockedByLostCommit() bool {
 	var statuses []client.ReplicaStatus
-	var isDamaged []bool
+	var isDamaged, isDisputed []bool
 	for _, member := range r.listMembers() {
 		statuses, isDamaged = append(statuses, r.readOwnStatus(member)), append(isDamaged, member.isDamaged)
+		err := r.callWithTimeout(requestTimeout, func(ctx context.Context) error {
+			_, err := member.Client.ListTenants(ctx)
+			return err
+		})
+		isDisputed = append(isDisputed, oracle.IsDisputeRefusal(err))
 	}
-	return oracle.IsElectionBlockedByProof(statuses) || oracle.IsMajorityLostToDivergence(statuses, isDamaged)
+	return oracle.IsElectionBlockedByProof(statuses) || oracle.IsMajorityLostToDivergence(statuses, isDamaged) ||
+		oracle.IsMajorityLostToFork(statuses, isDamaged, isDisputed)
 }
 
 // listWitnesses returns the machines whose stores hold a lost version, and have held it since startTime.

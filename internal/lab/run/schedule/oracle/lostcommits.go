@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -54,6 +55,30 @@ func IsMajorityLostToDivergence(statuses []apitypes.ReplicaStatus, isDamaged []b
 	}
 	remainingCount := voterCount - divergedCount
 	return divergedCount > 0 && remainingCount > voterCount/2 && remainingCount-damagedCount <= voterCount/2
+}
+
+// IsDisputeRefusal reports whether err is the answer of a replica whose state differs from another's.
+func IsDisputeRefusal(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "the replicas' states differ")
+}
+
+// IsMajorityLostToFork reports whether every voter either holds one of several histories, none of which a majority has, or is
+// joining after damage. A write would then discard the saved changes of one history. The other slices are indexed like statuses.
+func IsMajorityLostToFork(statuses []apitypes.ReplicaStatus, isDamaged, isDisputed []bool) bool {
+	voterCount, holderCounts := 0, map[string]int{} // By state hash.
+	for index, status := range statuses {
+		switch {
+		case status.Role == "learner":
+			continue
+		case status.Role == "joining" && isDamaged[index]:
+		case status.Role != "leader" && isDisputed[index] && status.StateHash != "":
+			holderCounts[status.StateHash]++
+		default:
+			return false
+		}
+		voterCount++
+	}
+	return len(holderCounts) > 1 && slices.Max(slices.Collect(maps.Values(holderCounts))) <= voterCount/2
 }
 
 // A Machine runs the switch of a host. A clone differs from its original at least in Name.
