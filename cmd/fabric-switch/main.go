@@ -159,6 +159,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&config.Datapath.ConnectionFile, "connection-file", "",
 		"file that keeps tracked connections across restarts (default with --tap: in /dev/shm)")
 	daemon.AllowOverride(flags, "connection-file")
+	flags.StringVar(&config.Datapath.FlowLogPath, "flow-log", "",
+		"`file` or named pipe that gets the flows of logged rules as JSON lines (default: flow-log.jsonl in the state directory)")
 	addAddressFlag := func(address *netip.AddrPort, name, usage string) {
 		flags.Func(name, usage, func(text string) error { return address.UnmarshalText([]byte(text)) })
 	}

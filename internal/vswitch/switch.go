@@ -91,6 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Datapath.EnableTAP && config.Datapath.ConnectionFile == "" {
 		config.Datapath.ConnectionFile = prepareConnectionFile(sharedMemoryDirectory, config, owner)
 	}
+	setAccountingPaths(&config)
 	h := host{addresses: addresses, store: store, stored: stored, loadErr: loadErr}
 	h.enrollment = newEnrollmentMonitor(config, enrolled, owner, loadErr)
 	return h.runComponents(ctx, config)
@@ -128,6 +129,7 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 	agentConfig := h.buildAgentConfig(config)
 	agentConfig.Timer, agentConfig.Forwarder, agentConfig.HandleGrant = timer, packetForwarder, packetForwarder.datapath.HandleGrant
 	agentConfig.ConfirmGrantee, agentConfig.Prober = packetForwarder.datapath.ConfirmGrantee, packetForwarder.datapath
+	agentConfig.Accountant = packetForwarder.datapath
 	if config.Datapath.EnableTAP { // Synthetic ports have no MTU.
 		agentConfig.GetTunnelMTU, agentConfig.HasTAPDevices = packetForwarder.datapath.GetGuestMTU, tap.HasDevices
 	}

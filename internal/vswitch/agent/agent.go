@@ -113,8 +113,9 @@ type Config struct {
 	HasTAPDevices func() bool
 	// GetTunnelMTU, if set, returns the largest guest MTU, which each acknowledgment reports.
 	GetTunnelMTU func() int
-	// Prober is optional.
-	Prober protocol.Prober
+	// Prober and Accountant are optional.
+	Prober     protocol.Prober
+	Accountant protocol.Accountant
 	// HandleGrant receives the answers to RequestGrant.
 	HandleGrant func(portID uint64, grant pki.Grant)
 	// ConfirmGrantee receives the answers to CheckGrantee.

@@ -29,6 +29,8 @@ func (a *Agent) answerDiagnosticRequest(table *flowtable.Table, commitProof []by
 		maps.Copy(merged, counters.Counters)
 		counters.Counters = merged
 		response.Body, err = json.Marshal(counters)
+	case protocol.DiagnosticKind_DIAGNOSTIC_KIND_USAGE, protocol.DiagnosticKind_DIAGNOSTIC_KIND_PORT, protocol.DiagnosticKind_DIAGNOSTIC_KIND_RULE_HITS:
+		response.Body, err = protocol.AnswerAccountingRequest(table, request, a.config.Accountant)
 	case protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS:
 		response.ProcessId, response.SequenceNumber = a.processID, a.processResponseCount.Add(1)
 	default:

@@ -32,6 +32,7 @@ func BenchmarkPipeline(b *testing.B) {
 			}
 			for index := 0; b.Loop(); index = (index + 1) % flowCount {
 				if index%frameGroupSize == 0 {
+					w.commitCounts()
 					w.prefetchFlows(frames[index:][:frameGroupSize])
 				}
 				w.processInput(&frames[index])

@@ -44,6 +44,10 @@ type Config struct {
 	EnableTAP bool
 	// ConnectionFile, if set, backs the connection table so that it survives the process.
 	ConnectionFile string
+	// LiveUsagePath and UsageCheckpointPath are optional: see accounting.Config.
+	LiveUsagePath, UsageCheckpointPath string
+	// FlowLogPath gets the flows of logged rules. Without it, they count as lost.
+	FlowLogPath string
 	// WorkerCount is the number of forwarding goroutines. Zero means 1.
 	WorkerCount int
 	// ReportStarvation, if set, is called repeatedly by each worker that lacks CPU time.

@@ -35,6 +35,7 @@ type Datapath struct {
 	clusterTag uint32
 	ownership  *ownership.Tracker
 	trackingState
+	accountingState
 	gatewayRole
 	// taps is nil unless Config.EnableTAP is set.
 	taps *tap.Manager
@@ -65,7 +66,7 @@ func New(config Config) (*Datapath, error) {
 		defer file.Close()
 	}
 	steps := []func() error{
-		d.openUnderlay, d.createOwnershipTracker, d.openSyntheticSocket, d.openConnections, d.createWorkers, d.initializeGuestMTU, d.createTAPManager, d.createGatewayManager,
+		d.openAccounting, d.openUnderlay, d.createOwnershipTracker, d.openSyntheticSocket, d.openConnections, d.createWorkers, d.initializeGuestMTU, d.createTAPManager, d.createGatewayManager,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -85,6 +86,7 @@ func (d *Datapath) Run(ctx context.Context) error {
 		return d.Close()
 	case <-d.hasTable:
 	}
+	stopAccounting := d.startAccounting()
 	group, ctx := errgroup.WithContext(ctx)
 	if d.taps != nil {
 		// This precedes the workers, so that the tunnel packets that were queued during a restart find their devices.
@@ -104,7 +106,9 @@ func (d *Datapath) Run(ctx context.Context) error {
 	for _, current := range d.workers {
 		current.poller.Stop()
 	}
-	return errors.Join(group.Wait(), d.Close())
+	err := group.Wait()
+	stopAccounting()
+	return errors.Join(err, d.Close())
 }
 
 // Publish puts table in force, and returns when no batch uses the previous one.
@@ -120,6 +124,7 @@ func (d *Datapath) Publish(table *flowtable.Table) {
 	}
 	changedPortIDs := table.ListChangedLocalPorts(previous)
 	d.updateTracking(table, changedPortIDs)
+	d.ledger.RemoveDepartedPorts(table, changedPortIDs)
 	d.updateOutside(table)
 	d.ownership.NoteTable(table)
 	if d.taps != nil && len(changedPortIDs) > 0 {
@@ -135,6 +140,7 @@ func (d *Datapath) Close() error {
 		return nil
 	}
 	d.isClosed = true
+	d.ledger.Close()
 	errs := []error{d.closeConnections()}
 	if d.taps != nil {
 		errs = append(errs, d.taps.Close())

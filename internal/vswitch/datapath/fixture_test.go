@@ -74,6 +74,8 @@ func newHost(t testing.TB, hostID uint64, address netip.Addr, workerCount int) *
 		SyntheticAddress:           netip.AddrPortFrom(address, 7000),
 		SyntheticPeerAddress:       netip.AddrPortFrom(address, 7001),
 		ConnectionFile:             filepath.Join(t.TempDir(), "connections"),
+		LiveUsagePath:              filepath.Join(t.TempDir(), "usage"),
+		FlowLogPath:                filepath.Join(t.TempDir(), "flows"),
 		WorkerCount:                workerCount,
 		UseUnprivilegedTunnelPorts: true,
 		UnderlayMTU:                1500,

@@ -184,9 +184,10 @@ func (g *gatewayForwarder) sendToTarget(f *frame, mapping *gatewayMapping, mark 
 		g.refuseOversized(f, mapping.tenantID, mtu)
 		return
 	}
-	packet.SetIPv4EthernetHeader(f.data, flowtable.GatewayMAC, mark.Encode())
 	header := packet.TunnelHeader{SourcePortID: mapping.outsideID, DestinationPortID: mapping.portID}
 	for index := range hosts {
+		mark.IsCopy = index > 0
+		packet.SetIPv4EthernetHeader(f.data, flowtable.GatewayMAC, mark.Encode())
 		// One source port for each host lets the packets of different flows share a GSO message. The routers and
 		// the TUN device have already spread the flows over gateways and workers, so the underlay's ECMP still gets many paths.
 		remote := hosts[index].Remote

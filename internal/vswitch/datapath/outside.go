@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
+	"norvale.example/fabric/internal/vswitch/datapath/accounting"
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
@@ -24,7 +25,7 @@ func (w *worker) trackOutsideFrame(f *frame, result *flowcache.Result) {
 	isInbound := f.origin.IsTunnel
 	switch {
 	case isInbound && f.header.DestinationIP != packet.MapIPv4(result.Translation.NAT.PublicIP):
-		w.counters.addTableDrop(flowtable.DropStaleTunnel)
+		w.countTableDrop(f, flowtable.DropStaleTunnel)
 	case isInbound && packet.GetGatewayMark(f.data).Stage == packet.StageUnlocated:
 		w.locateFragment(f, *result)
 	case f.header.IsICMPError():
@@ -37,13 +38,13 @@ func (w *worker) trackOutsideFrame(f *frame, result *flowcache.Result) {
 	case f.header.FragmentOffset > 0:
 		w.trackFrame(f, result) // It gets the tuple of its first fragment.
 	case !w.restorePrivateEnd(f, &result.Translation.NAT, &f.header.Tuple):
-		w.counters.add(dropUntranslatable, 1)
+		w.countDrop(f, dropUntranslatable)
 	default:
 		// The port may have lost the connection's address.
 		if result = w.lookUpFlow(f, &f.header.Tuple); result.NextHop == flowtable.NextHopEndpoint {
 			w.trackFrame(f, result)
 		} else {
-			w.counters.addTableDrop(result.Drop)
+			w.countTableDrop(f, result.Drop)
 		}
 	}
 }
@@ -88,7 +89,7 @@ func (w *worker) trackOutsideError(f *frame, result flowcache.Result) {
 	}
 	switch {
 	case !isTranslatable:
-		w.counters.add(dropUntranslatable, 1)
+		w.countDrop(f, dropUntranslatable)
 	case result.Drop == flowtable.DropNone:
 		w.outputFrame(f, &result)
 	default:
@@ -110,7 +111,7 @@ func (w *worker) locateFragment(f *frame, result flowcache.Result) {
 	mark := packet.GatewayMark{Stage: packet.StageLocated, BlockPort: result.Translation.NAT.FirstPort, DestinationPort: first.DestinationPort}
 	packet.SetDestinationMAC(f.data, mark.Encode())
 	header := packet.TunnelHeader{SourcePortID: f.origin.DestinationPortID, DestinationPortID: f.origin.SourcePortID}
-	if gateway, found := w.selectGateway(uint32(f.header.FragmentID)); found && w.checkUplink() {
+	if gateway, found := w.selectGateway(f, uint32(f.header.FragmentID)); found && w.checkUplink() {
 		w.observer.NoteSent(gateway, w.timer.now)
 		w.tunnel.sendFrame(f, header, gateway, result.Hash, w.limitOutsideMTU(0))
 	}
@@ -132,10 +133,13 @@ func (w *worker) outputOutsideFrame(f *frame, result *flowcache.Result) {
 	nat := &result.Translation.NAT
 	f.rewrite = packet.Rewrite{HasPort: nat.IsShared(), MTU: uint16(w.limitOutsideMTU(nat.MTU))}
 	if f.origin.IsTunnel {
+		if packet.GetGatewayMark(f.data).IsCopy {
+			f.charge.outcome = accounting.Copied
+		}
 		f.rewrite.End, f.rewrite.Address, f.rewrite.Port = packet.DestinationEnd, f.header.DestinationIP.As4(), f.header.DestinationPort
 		f.rewrite.DestinationMAC = result.Translation.DestinationMAC
 		w.ports.addFrame(f, result.DestinationPortID)
-	} else if gateway, found := w.selectGateway(result.Hash); found {
+	} else if gateway, found := w.selectGateway(f, result.Hash); found {
 		f.rewrite.End, f.rewrite.Address, f.rewrite.Port = packet.SourceEnd, nat.PublicIP, f.publicPort
 		f.rewrite.DestinationMAC = packet.GatewayMark{BlockPort: nat.FirstPort}.Encode()
 		w.tunnel.addFrame(f, result, &flowcache.Output{Remote: gateway, RemoteMTU: w.state.outside.gatewayMTU})
@@ -151,7 +155,7 @@ func (w *worker) limitOutsideMTU(mtu uint16) int {
 }
 
 // selectGateway uses rendezvous hashing, so that the loss of a gateway moves only its own flows. It counts a drop if there is none.
-func (w *worker) selectGateway(flowHash uint32) (selected netio.Address, found bool) {
+func (w *worker) selectGateway(f *frame, flowHash uint32) (selected netio.Address, found bool) {
 	var maxWeight uint64
 	for _, gateway := range w.datapath.underlay.Monitor.GetLiveGateways() {
 		address := uint64(binary.BigEndian.Uint32(gateway.IP[:]))<<16 | uint64(gateway.Port)
@@ -160,7 +164,7 @@ func (w *worker) selectGateway(flowHash uint32) (selected netio.Address, found b
 		}
 	}
 	if !found {
-		w.counters.add(dropNoGateway, 1)
+		w.countDrop(f, dropNoGateway)
 	}
 	return selected, found
 }

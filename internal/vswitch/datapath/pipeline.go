@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"norvale.example/fabric/internal/vswitch/datapath/accounting"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -25,6 +26,9 @@ type frame struct {
 	publicPort uint16
 	// rewrite is set only while outputOutsideFrame calls a writer, which must apply it.
 	rewrite packet.Rewrite
+	// charge is set by the policy stage. isDropped is valid only within outputFrame.
+	charge    charge
+	isDropped bool
 }
 
 func (f *frame) applyRewrite() {
@@ -61,6 +65,7 @@ func (w *worker) processFrame(f *frame) {
 	// The previous segment has the same origin and tuple and passed under this table, so the verdict is known.
 	if w.tapOutput.appendSegment(f) {
 		w.noteJoinedSegment(f, f.origin.DestinationPortID)
+		w.countFrame(f)
 		return
 	}
 	if w.sendRun.appendSegment(f) {
@@ -72,7 +77,7 @@ func (w *worker) processFrame(f *frame) {
 	if f.segmentSize > 0 {
 		var ok bool
 		if f.tso, ok = packet.NewTSOFrame(f.data, &f.header, f.segmentSize); !ok {
-			w.counters.add(dropInvalidOffload, 1)
+			w.countDrop(f, dropInvalidOffload)
 			return
 		}
 	}
@@ -127,13 +132,21 @@ func (w *worker) prefetchFlows(frames []inputFrame) {
 // outputFrame translates a frame that passed the policy stage, and queues it for each host of its next hop.
 // Nothing else changes a forwarded frame's addresses, so a frame that is queued or held has its original ones.
 func (w *worker) outputFrame(f *frame, result *flowcache.Result) {
+	f.charge, f.isDropped = newCharge(result, accounting.Forwarded), false
 	if result.Translation.NAT.IsSet() {
 		w.outputOutsideFrame(f, result)
-		return
+	} else {
+		w.outputInternalFrame(f, result)
 	}
+	if !f.isDropped {
+		w.countFrame(f)
+	}
+}
+
+func (w *worker) outputInternalFrame(f *frame, result *flowcache.Result) {
 	outputs := result.GetOutputs()
 	if len(outputs) == 0 {
-		w.counters.addTableDrop(flowtable.DropNoDestination) // Its host has no tunnel address yet.
+		w.countTableDrop(f, flowtable.DropNoDestination) // Its host has no tunnel address yet.
 	}
 	packet.SetDestinationMAC(f.data, result.Translation.DestinationMAC)
 	for index := range outputs {

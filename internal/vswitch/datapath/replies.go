@@ -15,16 +15,16 @@ func (w *worker) handleNonIPv4(f *frame, err error) {
 	case errors.Is(err, packet.ErrARP) && !f.origin.IsTunnel:
 		request := w.newGatewayRequest(f)
 		if !w.recordARP(f) && !w.sendReply(f, request.AnswerARP(w.replyBuffer)) {
-			w.counters.add(dropUnansweredARP, 1)
+			w.countDrop(f, dropUnansweredARP)
 		}
 	case errors.Is(err, packet.ErrIPv6):
-		w.counters.add(dropIPv6, 1)
+		w.countDrop(f, dropIPv6)
 	case errors.Is(err, packet.ErrVLAN):
-		w.counters.add(dropVLAN, 1)
+		w.countDrop(f, dropVLAN)
 	case errors.Is(err, packet.ErrMalformed):
-		w.counters.add(dropMalformedFrame, 1)
+		w.countDrop(f, dropMalformedFrame)
 	default:
-		w.counters.add(dropEtherType, 1)
+		w.countDrop(f, dropEtherType)
 	}
 }
 
@@ -41,7 +41,7 @@ func (w *worker) handleUnforwardedFrame(f *frame, result *flowcache.Result) {
 	w.trackUndeliverableFrame(f)
 	request := w.newGatewayRequest(f)
 	if result.NextHop != flowtable.NextHopService || !w.sendReply(f, request.AnswerIPv4(w.replyBuffer, &f.header)) {
-		w.counters.addTableDrop(result.Drop)
+		w.countTableDrop(f, result.Drop)
 	}
 }
 

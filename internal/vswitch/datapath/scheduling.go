@@ -154,7 +154,7 @@ func (w *worker) serveQueue(from *source, limiter *rateLimiter) bool {
 		if dueTime-from.GetArrivalTime() > scheduler.MaxDelay {
 			if !from.datagram.extendWait(from.PeekData(), dueTime) {
 				w.scheduler.Dequeue(from.Port)
-				w.counters.add(dropReason, 1)
+				w.countPortDrops(from.key.portID, dropReason, 1)
 				w.timer.addWork(0)
 				return true
 			}
@@ -260,5 +260,9 @@ func (w *worker) enqueueFrame(queue *source, limiter *rateLimiter, input *inputF
 	if !limiter.isDue(w.timer.now) {
 		_, dropReason = limiter.getDueTime()
 	}
-	w.counters.add(dropReason, 1)
+	portID := queue.key.portID
+	if queue.key.kind == fromRemotePort {
+		portID = input.origin.DestinationPortID
+	}
+	w.countPortDrops(portID, dropReason, 1)
 }

@@ -19,6 +19,8 @@ const (
 	cacheHits
 	cacheMisses
 	unansweredProbes
+	flowLogRecords
+	unloggedPackets
 	// firstDrop starts one counter per flowtable.DropReason. Those of newDropCounter follow.
 	firstDrop
 
@@ -52,6 +54,8 @@ func listFixedCounterNames() []string {
 		cacheHits:        "cache_hits",
 		unansweredProbes: "unanswered_probes",
 		cacheMisses:      "cache_misses",
+		flowLogRecords:   "flow_log_records",
+		unloggedPackets:  "unlogged_packets",
 	}
 	for reason := range flowtable.DropReasonCount {
 		names = append(names, reason.String())
@@ -116,6 +120,8 @@ func (d *Datapath) GetStatistics() Statistics {
 	if d.gatewayManager != nil {
 		totals[dropGatewayQueue] = d.gatewayManager.CountQueueDrops()
 	}
+	logged := d.flowLog.GetStatistics()
+	totals[flowLogRecords], totals[unloggedPackets] = logged.RecordCount, logged.LostPacketCount
 	d.addTrackingStatistics(&statistics, &totals)
 	for _, current := range d.workers {
 		statistics.CachedFlowCount += current.counters.addPublished(&totals)

@@ -40,7 +40,7 @@ func (t *tapInput) readFrames(frames []inputFrame) (batch []inputFrame, hasMore 
 		w.counters.add(receivedPackets, 1)
 		data, segmentSize, ok := packet.StripVirtioHeader(buffer[:length:length])
 		if !ok {
-			w.counters.add(dropInvalidOffload, 1)
+			w.countPortDrops(t.portID, dropInvalidOffload, 1)
 			w.timer.addWork(length)
 			continue
 		}
@@ -62,6 +62,7 @@ type tapOutput struct {
 	pendingOrigin  flowcache.Origin
 	pendingLimiter *rateLimiter
 	pendingCount   int
+	pendingCharge  charge
 	// pendingOutside is the first segment if it comes from a gateway. It is translated last, because the others are compared with it.
 	pendingOutside frame
 	tsoHeader      [packet.VirtioHeaderSize]byte
@@ -79,6 +80,7 @@ func (o *tapOutput) appendSegment(f *frame) bool {
 	}
 	o.worker.consumeRate(o.pendingLimiter, &inputFrame{data: f.data})
 	o.pendingCount++
+	f.charge = o.pendingCharge
 	if o.pendingOutside.rewrite.End != 0 {
 		f.header.Tuple = o.pendingOutside.header.Tuple
 	}
@@ -88,7 +90,7 @@ func (o *tapOutput) appendSegment(f *frame) bool {
 func (o *tapOutput) addFrame(f *frame, portID uint64) {
 	port := o.worker.state.taps[portID]
 	if port == nil {
-		o.worker.counters.add(dropPortDetached, 1)
+		o.worker.countPortDrops(portID, dropPortDetached, 1)
 		return
 	}
 	device := port.Device
@@ -98,7 +100,7 @@ func (o *tapOutput) addFrame(f *frame, portID uint64) {
 	// Only the buffers of tunnel packets stay valid until the end of the batch.
 	case f.origin.IsTunnel && o.coalescer.Start(f.data, &f.header):
 		o.flushNonOffloadFrames()
-		o.pendingDevice, o.pendingOrigin, o.pendingCount = device, f.origin, 1
+		o.pendingDevice, o.pendingOrigin, o.pendingCount, o.pendingCharge = device, f.origin, 1, f.charge
 		if f.rewrite.End != 0 {
 			o.pendingOutside = *f
 		}

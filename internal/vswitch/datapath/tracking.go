@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"norvale.example/fabric/internal/platform/daemon"
+	"norvale.example/fabric/internal/vswitch/datapath/accounting"
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/fragment"
@@ -133,18 +134,20 @@ func (w *worker) applyVerdict(f *frame, result *flowcache.Result, verdict conntr
 	case conntrack.Allowed, conntrack.AllowedAsReply:
 		w.outputFrame(f, result)
 	case conntrack.Denied:
-		w.counters.addTableDrop(result.Drop)
+		f.charge = newCharge(result, accounting.Denied)
+		w.countFrame(f)
+		w.countTableDrop(f, result.Drop)
 	case conntrack.InvalidReply:
-		w.counters.add(dropInvalidReply, 1)
+		w.countDrop(f, dropInvalidReply)
 	case conntrack.OverRateLimit:
-		w.counters.add(dropConnectionRateLimit, 1)
+		w.countDrop(f, dropConnectionRateLimit)
 	case conntrack.OverConnectionLimit:
-		w.counters.add(dropConnectionLimit, 1)
+		w.countDrop(f, dropConnectionLimit)
 		daemon.SendSignal(w.datapath.pathsChanged) // Entries may have been imported since the last table.
 	case conntrack.PortsExhausted:
-		w.counters.add(dropPortsExhausted, 1)
+		w.countDrop(f, dropPortsExhausted)
 	case conntrack.Untranslatable:
-		w.counters.add(dropUntranslatable, 1)
+		w.countDrop(f, dropUntranslatable)
 	}
 }
 
@@ -204,7 +207,7 @@ func (w *worker) trackLaterFragment(f *frame, result *flowcache.Result) {
 	}
 	f.header.Transport = first.Transport
 	if result = w.lookUpFlow(f, &f.header.Tuple); result.NextHop != flowtable.NextHopEndpoint {
-		w.counters.addTableDrop(result.Drop) // A virtual IP has lost its owner since the last lookup.
+		w.countTableDrop(f, result.Drop) // A virtual IP has lost its owner since the last lookup.
 		return
 	}
 	verdict := first.Verdict

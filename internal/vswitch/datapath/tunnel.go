@@ -174,7 +174,7 @@ func (t *geneveTunnel) sendFrame(f *frame, header packet.TunnelHeader, remote ne
 // refuseOversized drops f, and tells its sender the path MTU.
 func (w *worker) refuseOversized(f *frame, mtu int) {
 	w.answerOversized(f, mtu)
-	w.counters.add(dropExceedsMTU, 1)
+	w.countDrop(f, dropExceedsMTU)
 }
 
 func (w *worker) answerOversized(f *frame, mtu int) {

@@ -45,7 +45,7 @@ func (w *worker) admitToUplink(f *frame, result *flowcache.Result) bool {
 	if isQueued {
 		w.enqueuedCount++
 	} else {
-		dropCount++
+		w.countDrop(f, dropUplinkFull)
 	}
 	w.counters.add(dropUplinkFull, dropCount)
 	return false
@@ -83,7 +83,7 @@ func (w *worker) serveUplinkPort(port *scheduler.Port) {
 	isOverdue := w.timer.now-port.GetArrivalTime() > scheduler.MaxDelay && port.IsLong()
 	input, sentSize := newInputFrame(w.uplinkScheduler.Dequeue(port)), 0
 	if isOverdue {
-		w.counters.add(dropUplinkFull, 1)
+		w.countPortDrops(input.origin.SourcePortID, dropUplinkFull, 1)
 	} else {
 		cost := w.measureFrame(&input)
 		sentSize = cost.bitCount/8 + cost.packetCount*w.tunnel.getOverhead()

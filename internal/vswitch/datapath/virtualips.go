@@ -81,7 +81,7 @@ func (w *worker) holdFrame(f *frame, virtualIPID uint64, publicIP netip.Addr) {
 	ownerID, isResolved := w.owners.GetOwner(w.state.table, virtualIPID, publicIP)
 	isFull := queue.size+size > maxHeldSizePerVirtualIP || w.heldSize+size > maxHeldSize
 	if isFull || isResolved && ownerID == 0 || w.heldQueues == nil || queue.publicIP != publicIP {
-		w.counters.addTableDrop(flowtable.DropNoOwner)
+		w.countTableDrop(f, flowtable.DropNoOwner)
 		return
 	}
 	held := *f.toInput()
@@ -173,7 +173,7 @@ func (w *worker) recordAdvertisement(f *frame) {
 func (w *worker) copyToCandidates(f *frame) {
 	portIDs := w.state.table.ListFellowCandidates(f.origin.SourcePortID)
 	if len(portIDs) == 0 || f.header.IsFragment() {
-		w.counters.addTableDrop(flowtable.DropNoDestination)
+		w.countTableDrop(f, flowtable.DropNoDestination)
 		return
 	}
 	for _, portID := range portIDs {

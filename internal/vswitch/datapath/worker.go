@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"norvale.example/fabric/internal/vswitch/datapath/accounting"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/liveness"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
@@ -25,6 +26,7 @@ const minWakeInterval = time.Millisecond
 type worker struct {
 	workerTracking
 	workerOwnership
+	workerAccounting
 	uplinkQueues
 	datapath     *Datapath
 	poller       *netio.Poller
@@ -72,8 +74,9 @@ func newWorker(d *Datapath, poller *netio.Poller, tunnelSocket *netio.Socket) (w
 		datapath: d, poller: poller, tunnelSocket: tunnelSocket, uplinkQueues: newUplinkQueues(uplink),
 		scheduler: scheduler.New(), timer: workTimer{readClock: readMonotonicClock},
 		receiver: netio.NewReceiver(), observer: d.underlay.Monitor.NewObserver(),
-		cache: flowcache.New(flowCacheCapacity / d.config.WorkerCount),
 	}
+	w.meter = accounting.NewMeter()
+	w.cache = flowcache.New(flowCacheCapacity/d.config.WorkerCount, w.meter)
 	w.owners, w.heldQueues = d.ownership.NewReader(), make(map[uint64]*heldQueue)
 	w.sources = newSourceTable(w.scheduler)
 	w.earlyFrames = make(map[earlyFrameKey]*earlyFrame)
@@ -131,6 +134,7 @@ func (w *worker) processBatch(tokens []uint64) (hasMore bool) {
 	hasMore = w.serveUplink() || hasMore
 	w.answerEarlyFrames()
 	w.scheduleWake(w.scheduler.ReleaseDelayedPorts(w.timer.now))
+	w.commitCounts()
 	w.counters.publish(w.cache.Len())
 	w.state.release()
 	w.state = nil

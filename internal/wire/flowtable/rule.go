@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"net/netip"
+	"strings"
 )
 
 // Direction is the direction of a packet relative to the port that a rule targets.
@@ -158,4 +159,15 @@ func (d *decoder) readRule(id uint64) Rule {
 func (e Entry) decodeRule() Rule {
 	key, fields := e.open()
 	return fields.readRule(key.ID)
+}
+
+// GetRuleName returns "" if the table lacks the rule. The result does not refer to the table's memory.
+func (t *Table) GetRuleName(networkID, ruleID uint64) string {
+	if set := t.GetSegment(networkID); set != nil {
+		if entry, found := set.Get(Key{KindRule, ruleID}); found {
+			_, fields := entry.open()
+			return strings.Clone(fields.readString())
+		}
+	}
+	return ""
 }

@@ -15,6 +15,7 @@ import (
 	"unsafe"
 
 	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/vswitch/datapath/accounting"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -43,7 +44,8 @@ type entryMetadata struct {
 
 // A Cache maps flows to decisions.
 type Cache struct {
-	seed maphash.Seed
+	seed  maphash.Seed
+	meter *accounting.Meter
 	// buckets and entryMetadata.next are indexes of entries. Index 0 is unused and ends a chain.
 	buckets  []uint32
 	entries  []entry
@@ -59,10 +61,10 @@ type Cache struct {
 	prefetchSum uint64
 }
 
-// New returns an empty cache for at most capacity > 0 entries.
-func New(capacity int) *Cache {
+// New returns an empty cache for at most capacity > 0 entries. Each result with a next hop holds an account of meter.
+func New(capacity int, meter *accounting.Meter) *Cache {
 	return &Cache{
-		seed: maphash.MakeSeed(), buckets: make([]uint32, initialBucketCount),
+		seed: maphash.MakeSeed(), meter: meter, buckets: make([]uint32, initialBucketCount),
 		entries: linux.AllocateOffHeap[entry](capacity + 1)[:1], metadata: linux.AllocateOffHeap[entryMetadata](capacity + 1),
 		wideKeys: linux.AllocateOffHeap[wideKey](capacity + 1),
 	}
@@ -100,8 +102,10 @@ func (c *Cache) Lookup(table *flowtable.Table, key *Key) (result *Result, isHit 
 	dependencies := &c.metadata[index].dependencies
 	isHit = isHit && table.IsCurrent(dependencies)
 	if !isHit {
-		cached.result, *dependencies = decide(table, key)
+		previousAccountIndex := cached.result.AccountIndex
+		cached.result, *dependencies = decide(table, key, c.meter)
 		cached.result.Hash = hash
+		c.meter.Release(previousAccountIndex)
 	}
 	cached.tableRevision = table.Revision()
 	return &cached.result, isHit

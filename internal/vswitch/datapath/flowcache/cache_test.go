@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/accounting"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -148,7 +149,7 @@ func TestCacheEqualsLinearScanAcrossVersions(t *testing.T) {
 	allowedHitCount := 0
 	testutil.CheckProperty(t, func(t *rapid.T) {
 		m := newModel(rapid.Uint64().Draw(t, "seed"))
-		cache := New(rapid.SampledFrom([]int{32, 1024}).Draw(t, "capacity"))
+		cache := New(rapid.SampledFrom([]int{32, 1024}).Draw(t, "capacity"), accounting.NewMeter())
 		defer cache.Close()
 		var keys []Key
 		for range 25 {
@@ -183,7 +184,7 @@ func newAllowingTable() (table *flowtable.Table, source, destination flowtable.P
 func TestOnlyConsultedSegmentsInvalidate(t *testing.T) {
 	table, source, destination := newAllowingTable()
 	key := newKey(source, destination, 1, 2)
-	cache := New(32)
+	cache := New(32, accounting.NewMeter())
 	defer cache.Close()
 	cache.Lookup(table, &key)
 
@@ -200,20 +201,20 @@ func TestOnlyConsultedSegmentsInvalidate(t *testing.T) {
 
 func TestCacheGrowsToItsCapacity(t *testing.T) {
 	table, source, destination := newAllowingTable()
-	cache := New(1500)
+	cache := New(1500, accounting.NewMeter())
 	defer cache.Close()
 	for sourcePort := range uint16(20000) {
 		key := newKey(source, destination, sourcePort, 1)
 		cache.Lookup(table, &key)
 	}
-	require.Equal(t, 1500, cache.Len())
+	require.Equal(t, []int{1500, 1}, []int{cache.Len(), cache.meter.Len()})
 }
 
 func BenchmarkLookup(b *testing.B) {
 	table, source, destination := newAllowingTable()
 	for _, flowCount := range []int{1, 100_000, 1 << 30} {
 		b.Run(fmt.Sprintf("flows=%d", flowCount), func(b *testing.B) {
-			cache := New(1 << 18)
+			cache := New(1<<18, accounting.NewMeter())
 			defer cache.Close()
 			key := newKey(source, destination, 0, 0)
 			for index := 0; b.Loop(); index = (index + 1) % flowCount {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/vswitch/datapath/accounting"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -23,7 +24,7 @@ func TestEveryBitOfKeySelectsAnotherEntry(t *testing.T) {
 
 // requireDistinctEntries skips the fields that the protocol of base does not have.
 func requireDistinctEntries(t *testing.T, base Key, absentFields ...string) {
-	table, cache, key := flowtable.NewTable(1), New(1024), base
+	table, cache, key := flowtable.NewTable(1), New(1024, accounting.NewMeter()), base
 	defer cache.Close()
 	cache.Lookup(table, &key)
 	requireDistinct := func() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 
+	"norvale.example/fabric/internal/vswitch/datapath/accounting"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -36,6 +37,8 @@ type Result struct {
 	Hash uint32
 	// RecordHint is the last conntrack.Packet.RecordHint of the flow. It is no part of the decision.
 	RecordHint uint32
+	// AccountIndex selects what the flow counts toward in the cache's accounting.Meter.
+	AccountIndex uint32
 	// IsMigrating is set if either port has two bindings.
 	IsMigrating bool
 	NextHop     flowtable.NextHop
@@ -51,7 +54,7 @@ type Result struct {
 	outputs     [maxOutputCount]Output
 }
 
-func decide(table *flowtable.Table, key *Key) (Result, flowtable.Dependencies) {
+func decide(table *flowtable.Table, key *Key, meter *accounting.Meter) (Result, flowtable.Dependencies) {
 	flow := newFlow(&key.Tuple)
 	flow.SourcePortID, flow.SourceMAC, flow.DestinationPortID = key.SourcePortID, key.SourceMAC, key.DestinationPortID
 	if key.IsTunnel {
@@ -69,6 +72,8 @@ func decide(table *flowtable.Table, key *Key) (Result, flowtable.Dependencies) {
 	result.IsToService, result.IsSourceRouted = decision.Ingress.HasPortRange, decision.IsSourceRouted
 	result.IsMigrating = source.BindingCount > 1 || destination.BindingCount > 1
 	result.setOutputs(table.HostID(), &key.Origin, destination)
+	account := newAccountKey(table.HostID(), &key.Origin, &decision, &result)
+	result.AccountIndex = meter.Acquire(&account)
 	return result, decision.Dependencies
 }
 

@@ -19,10 +19,18 @@ type GatewayMark struct {
 	BlockPort uint16
 	// DestinationPort is that of the datagram, in StageLocated.
 	DestinationPort uint16
+	// IsCopy is set on the packets for the second host of a migrating port, which must not count them as usage.
+	IsCopy bool
 }
+
+// copyFlag is the bit of a locally administered address.
+const copyFlag = 0x02
 
 // Encode returns the destination MAC.
 func (m GatewayMark) Encode() (mac [6]byte) {
+	if m.IsCopy {
+		mac[0] = copyFlag
+	}
 	mac[1] = byte(m.Stage)
 	byteOrder.PutUint16(mac[2:], m.BlockPort)
 	byteOrder.PutUint16(mac[4:], m.DestinationPort)
@@ -31,7 +39,7 @@ func (m GatewayMark) Encode() (mac [6]byte) {
 
 // GetGatewayMark requires an Ethernet header in frame.
 func GetGatewayMark(frame []byte) GatewayMark {
-	return GatewayMark{FragmentStage(frame[1]), byteOrder.Uint16(frame[2:]), byteOrder.Uint16(frame[4:])}
+	return GatewayMark{FragmentStage(frame[1]), byteOrder.Uint16(frame[2:]), byteOrder.Uint16(frame[4:]), frame[0]&copyFlag != 0}
 }
 
 // SetIPv4EthernetHeader overwrites the start of frame.
