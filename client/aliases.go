@@ -218,6 +218,9 @@ func ListOrderingKeys(operations []Operation) OrderingKeys {
 // HasStatus reports whether err is a Problem with the given HTTP status.
 func HasStatus(err error, status int) bool { return apitypes.HasStatus(err, status) }
 
+// NormalizeDNSName returns a dns_name or dns_domain as it is stored.
+func NormalizeDNSName(name string) string { return apitypes.NormalizeDNSName(name) }
+
 // NewTokenSecret returns a random secret with at least 128 bits of entropy.
 func NewTokenSecret() string { return apitypes.NewTokenSecret() }
 

@@ -8,14 +8,14 @@ const (
 	OperationTenantDelete = "tenant_delete" // tenant
 
 	OperationNetworkCreate = "network_create" // tenant, network
-	OperationNetworkUpdate = "network_update" // tenant, network; replaces mtu and dns_servers
+	OperationNetworkUpdate = "network_update" // tenant, network; replaces mtu, dns_servers, dns_domain and default_route
 	OperationNetworkDelete = "network_delete" // tenant, name; needs no ports, deletes rules and peerings
 
 	OperationPortCreate  = "port_create"  // tenant, port
 	OperationPortMove    = "port_move"    // tenant, name, host; also binds an unbound port
 	OperationPortUnbind  = "port_unbind"  // tenant, name
 	OperationPortRegroup = "port_regroup" // tenant, name, groups
-	OperationPortUpdate  = "port_update"  // tenant, name, mac?, ip?, additional_ips?, disabled?, limits?
+	OperationPortUpdate  = "port_update"  // tenant, name, mac?, ip?, additional_ips?, disabled?, dns_name?, limits?
 	OperationPortDelete  = "port_delete"  // tenant, name
 
 	OperationMigrationBegin    = "migration_begin"    // tenant, name, host
@@ -78,6 +78,7 @@ type Operation struct {
 	IP            string   `json:"ip,omitempty"`
 	AdditionalIPs []string `json:"additional_ips,omitzero" doc:"An empty list removes all additional addresses."`
 	Disabled      *bool    `json:"disabled,omitzero"`
+	DNSName       *string  `json:"dns_name,omitzero" doc:"An empty string removes the name."`
 
 	Limits *PortLimits `json:"limits,omitzero" doc:"Replaces all limits of the port. An empty object removes them. Administrators only."`
 

@@ -51,6 +51,9 @@ type Network struct {
 	ID         uint64   `json:"id,omitzero" readOnly:"true"`
 	Version    uint64   `json:"version,omitzero" readOnly:"true"`
 
+	DNSDomain    string `json:"dns_domain,omitempty" doc:"The domain of the ports' DNS names. The default is fabric.internal."`
+	DefaultRoute *bool  `json:"default_route,omitzero" doc:"Whether DHCP announces a default route. The default is true."`
+
 	EffectiveMTU int `json:"effective_mtu,omitzero" readOnly:"true" doc:"The smaller of mtu and the smallest tunnel MTU of all hosts."`
 }
 
@@ -67,6 +70,8 @@ type Port struct {
 	MigrationHost string   `json:"migration_host,omitempty" readOnly:"true" doc:"Destination of the live migration in progress. Ignored in requests."`
 	ID            uint64   `json:"id,omitzero" readOnly:"true"`
 	Version       uint64   `json:"version,omitzero" readOnly:"true"`
+
+	DNSName string `json:"dns_name,omitempty" doc:"One DNS label, which resolves to ip while the port is bound. Several ports may share it."`
 
 	Limits  *PortLimits  `json:"limits,omitzero" doc:"Absent if the port has none. Tenant tokens can read but not change them."`
 	Outside *PortOutside `json:"outside,omitzero" readOnly:"true" doc:"Absent unless the port or its network has a public IP."`

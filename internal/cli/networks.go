@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,8 @@ var networkKind = resourceKind[client.Network]{
 		{"MTU", func(network client.Network) any { return omitZero(network.MTU) }},
 		{"DNS_SERVERS", func(network client.Network) any { return network.DNSServers }},
 		{"EFFECTIVE_MTU", func(network client.Network) any { return omitZero(network.EffectiveMTU) }},
+		{"DNS_DOMAIN", func(network client.Network) any { return network.DNSDomain }},
+		{"DEFAULT_ROUTE", func(network client.Network) any { return network.DefaultRoute == nil || *network.DefaultRoute }},
 	}),
 }
 
@@ -44,15 +47,22 @@ func (a *application) newNetworkCommand() *cobra.Command {
 		&client.Operation{Type: client.OperationNetworkCreate, Network: network}, setTenant, bindArguments(&network.Name))
 	create.Flags().StringVar(&network.CIDR, "cidr", "", "IPv4 `prefix` of the network, such as 10.0.0.0/24")
 	markFlagsRequired(create, "cidr")
-	update := a.newUpdateCommand("update NAME", "Change the given DHCP options of a network",
+	optionFlags := []string{"mtu", "dns-servers", "dns-domain", "default-route"}
+	update := a.newUpdateCommand("update NAME", "Change the given DHCP and DNS options of a network",
 		&client.Operation{Type: client.OperationNetworkUpdate, Network: network},
-		&partialUpdate{flagNames: []string{"mtu", "dns-servers"}},
+		&partialUpdate{flagNames: optionFlags},
 		setTenant, bindArguments(&network.Name))
 	for _, command := range []*cobra.Command{create, update} {
 		command.Flags().IntVar(&network.MTU, "mtu", 0, "MTU in `bytes` that DHCP announces; 0 derives it from the underlay")
 		command.Flags().StringSliceVar(&network.DNSServers, "dns-servers", nil, "comma-separated `addresses` that DHCP announces")
+		command.Flags().StringVar(&network.DNSDomain, "dns-domain", "", "`domain` of the ports' DNS names; \"\" for fabric.internal")
+		command.Flags().BoolFunc("default-route", "let DHCP announce a default route, as it does unless this is false", func(text string) error {
+			isAnnounced, err := strconv.ParseBool(text)
+			network.DefaultRoute = &isAnnounced
+			return err
+		})
 	}
-	update.MarkFlagsOneRequired("mtu", "dns-servers")
+	update.MarkFlagsOneRequired(optionFlags...)
 	return networkKind.newCommand(a, create, update)
 }
 

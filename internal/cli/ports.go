@@ -26,6 +26,7 @@ var portTable = newTable([]column[client.Port]{
 	{"STATE", formatPortState},
 	{"LIMITS", func(port client.Port) any { return formatPortLimits(port.Limits) }},
 	{"OUTSIDE", formatPortOutside},
+	{"DNS_NAME", func(port client.Port) any { return port.DNSName }},
 })
 
 func formatPortHosts(port client.Port) any {
@@ -93,6 +94,7 @@ func (a *application) newPortCreateCommand() *cobra.Command {
 	flags.StringVar(&port.Host, "host", "", "`name` of the host (administrators only); without it the port is unbound")
 	flags.StringSliceVar(&port.Groups, "groups", nil, "comma-separated group `names`")
 	flags.BoolVar(&port.Disabled, "disabled", false, "create the port disabled")
+	flags.StringVar(&port.DNSName, "dns-name", "", "`label` by which the network's guests resolve the port")
 	addAddressFlags(command, &port.MAC, &port.IP, &port.AdditionalIPs)
 	addLimitFlags[client.PortLimits](command, "traffic `limit` (administrators only)")
 	markFlagsRequired(command, "network")
@@ -101,9 +103,13 @@ func (a *application) newPortCreateCommand() *cobra.Command {
 
 func (a *application) newPortUpdateCommand() *cobra.Command {
 	operation := &client.Operation{Type: client.OperationPortUpdate}
-	command := a.newOperationCommand("update NAME", "Change the given addresses of a port", operation, setTenant, setName)
+	command := a.newOperationCommand("update NAME", "Change the given addresses or the DNS name of a port", operation, setTenant, setName)
 	addAddressFlags(command, &operation.MAC, &operation.IP, &operation.AdditionalIPs)
-	command.MarkFlagsOneRequired("mac", "ip", "additional-ips")
+	command.Flags().Func("dns-name", "`label` by which the network's guests resolve the port; \"\" for none", func(name string) error {
+		operation.DNSName = &name
+		return nil
+	})
+	command.MarkFlagsOneRequired("mac", "ip", "additional-ips", "dns-name")
 	return command
 }
 

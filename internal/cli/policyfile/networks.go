@@ -8,12 +8,17 @@ import (
 
 var networkKind = &kind[client.Network]{
 	name:      "network",
-	normalize: func(_ string, network *client.Network) string { return network.Name },
+	normalize: normalizeNetwork,
 	planWrite: planNetwork,
 	planDeletion: func(_ *tenantPlanner, network *client.Network) (*client.Operation, error) {
 		return &client.Operation{Type: client.OperationNetworkDelete, Name: network.Name, ExpectedVersion: &network.Version}, nil
 	},
 	isDeletedLast: true, // After rules have moved out.
+}
+
+func normalizeNetwork(_ string, network *client.Network) string {
+	network.DNSDomain = client.NormalizeDNSName(network.DNSDomain)
+	return network.Name
 }
 
 func planNetwork(p *tenantPlanner, c change[client.Network]) error {

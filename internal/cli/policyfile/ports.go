@@ -24,6 +24,7 @@ func normalizePort(_ string, port *client.Port) string {
 		port.MAC = mac.String()
 	}
 	port.Groups = slices.Compact(slices.Sorted(slices.Values(port.Groups)))
+	port.DNSName = client.NormalizeDNSName(port.DNSName)
 	return port.Name
 }
 
@@ -108,8 +109,11 @@ func (p *tenantPlanner) addPortUpdates(c *change[client.Port]) {
 	if getLimits(desired) != getLimits(current) {
 		update.Limits = new(getLimits(desired))
 	}
+	if desired.DNSName != current.DNSName {
+		update.DNSName = &desired.DNSName
+	}
 	isRegrouped, isMoved := !slices.Equal(current.Groups, desired.Groups), current.Host != desired.Host
-	isUpdated := update.Limits != nil || desired.MAC != current.MAC || desired.IP != current.IP || desired.Disabled != current.Disabled ||
+	isUpdated := update.Limits != nil || update.DNSName != nil || desired.MAC != current.MAC || desired.IP != current.IP || desired.Disabled != current.Disabled ||
 		!slices.Equal(desired.AdditionalIPs, current.AdditionalIPs)
 	if isUpdated || !isRegrouped && !isMoved {
 		addOperation(update)

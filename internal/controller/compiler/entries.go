@@ -79,6 +79,7 @@ func encodeChangedRule(_ *intent.State, change *intent.Change, networkID, id uin
 func encodeNetwork(network *intent.Network) flowtable.Entry {
 	return flowtable.Network{
 		ID: network.ID, TenantID: network.TenantID, MTU: network.MTU, CIDRs: network.CIDRs, DNSServers: network.DNSServers,
+		DNSDomain: network.DNSDomain, OmitsDefaultRoute: network.DefaultRoute != nil && !*network.DefaultRoute,
 	}.Encode()
 }
 
@@ -93,7 +94,7 @@ func encodePort(state *intent.State, port *intent.Port) flowtable.Entry {
 	entry := flowtable.Port{
 		ID: port.ID, MAC: port.MAC, Disabled: port.Disabled, Addresses: port.Addresses, Groups: port.Groups,
 		Limits: flowtable.PortLimits(port.Limits), Bindings: make([]flowtable.Binding, 0, 2), MoveCount: port.MoveCount,
-		Outside: port.Outside,
+		Outside: port.Outside, DNSName: port.DNSName,
 	}
 	for _, hostID := range port.ListHostIDs() {
 		entry.Bindings = append(entry.Bindings, state.GetHostByID(hostID).GetBinding())

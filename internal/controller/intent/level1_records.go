@@ -88,9 +88,13 @@ type format1Network struct {
 	DNSServers            []netip.Addr
 }
 
-func encodeFormat1Network(n *Network) *format1Network { return (*format1Network)(n) }
+func encodeFormat1Network(n *Network) *format1Network {
+	return &format1Network{n.ID, n.Version, n.TenantID, n.Name, n.CIDRs, n.MTU, n.DNSServers}
+}
 
-func decodeFormat1Network(n *format1Network) *Network { return (*Network)(n) }
+func decodeFormat1Network(n *format1Network) *Network {
+	return &Network{ID: n.ID, Version: n.Version, TenantID: n.TenantID, Name: n.Name, CIDRs: n.CIDRs, MTU: n.MTU, DNSServers: n.DNSServers}
+}
 
 type format1Port struct {
 	ID, Version, NetworkID, HostID, MigrationHostID uint64

@@ -107,6 +107,12 @@ func (t *transaction) setNetworkOptions(field string, network *Network, input *a
 		}
 	}
 	network.MTU = uint16(input.MTU)
+	if t.HasLevel(Level4) {
+		network.DefaultRoute = clonePointer(input.DefaultRoute)
+		if network.DNSDomain, err = syntax.ParseDNSDomain(field+".dns_domain", input.DNSDomain); err != nil {
+			return err
+		}
+	}
 	network.DNSServers, err = syntax.ParseAddresses(field+".dns_servers", input.DNSServers, syntax.MaxDNSServerCount)
 	return cmp.Or(err, t.filterInputError(validateServerAddresses(field+".dns_servers", network.DNSServers...)))
 }

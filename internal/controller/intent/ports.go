@@ -74,7 +74,7 @@ func init() {
 		},
 		apitypes.OperationPortUpdate: {
 			level: Level1, effect: effectUpdate, execute: editPort(t.updatePort), validate: validatePortUpdate, estimateCost: countOwnItems,
-			role: tenant, required: resourceFields, optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldLimits | fieldUpdateFields,
+			role: tenant, required: resourceFields, optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldDNSName | fieldLimits | fieldUpdateFields,
 		},
 		apitypes.OperationPortMove:          describeEdit(t.movePort, resourceFields|fieldHost),
 		apitypes.OperationPortUnbind:        describeEdit(t.unbindPort, resourceFields),
@@ -144,6 +144,9 @@ func (t *transaction) createPort(operation *apitypes.Operation) *Error {
 		Name: input.Name, Groups: groups, Disabled: input.Disabled,
 	}
 	if err := t.assignLimits("port.limits", port, input.Limits); err != nil {
+		return err
+	}
+	if err := t.assignDNSName("port.dns_name", port, &input.DNSName); err != nil {
 		return err
 	}
 	if input.MAC == "" {
@@ -238,6 +241,9 @@ func (t *transaction) updatePort(operation *apitypes.Operation, port *Port) *Err
 		return err
 	}
 	if err := t.assignLimits("limits", port, limits); err != nil {
+		return err
+	}
+	if err := t.assignDNSName("dns_name", port, operation.DNSName); err != nil {
 		return err
 	}
 	if operation.Disabled != nil {

@@ -14,8 +14,10 @@ import (
 
 // networkOptions are the fields of a network that network_update changes.
 type networkOptions struct {
-	MTU        int      `json:"mtu"`
-	DNSServers []string `json:"dns_servers"`
+	MTU          int      `json:"mtu"`
+	DNSServers   []string `json:"dns_servers"`
+	DNSDomain    string   `json:"dns_domain"`
+	DefaultRoute *bool    `json:"default_route"`
 }
 
 // level3FieldCounts holds how many leading fields of each type update_fields can name at Level3.
@@ -53,11 +55,11 @@ func selectUpdatedFields[Value any](t *transaction, operation *apitypes.Operatio
 // selectNetworkOptions is selectUpdatedFields for a network.
 func (t *transaction) selectNetworkOptions(operation *apitypes.Operation, network *networkIndex) (*apitypes.Network, *Error) {
 	input := *operation.Network
-	current := networkOptions{int(network.MTU), collection.MapSlice(network.DNSServers, netip.Addr.String)}
-	options, err := selectUpdatedFields(t, operation, current, &networkOptions{input.MTU, input.DNSServers})
+	current := networkOptions{int(network.MTU), collection.MapSlice(network.DNSServers, netip.Addr.String), network.DNSDomain, network.DefaultRoute}
+	options, err := selectUpdatedFields(t, operation, current, &networkOptions{input.MTU, input.DNSServers, input.DNSDomain, input.DefaultRoute})
 	if err != nil {
 		return nil, err
 	}
-	input.MTU, input.DNSServers = options.MTU, options.DNSServers
+	input.MTU, input.DNSServers, input.DNSDomain, input.DefaultRoute = options.MTU, options.DNSServers, options.DNSDomain, options.DefaultRoute
 	return &input, nil
 }

@@ -47,7 +47,7 @@ func (s *State) formatNetwork(_ Actor, network *networkIndex) apitypes.Network {
 func formatNetworkRecord(network *Network) apitypes.Network {
 	return apitypes.Network{
 		ID: network.ID, Version: network.Version, Name: network.Name, CIDR: network.CIDRs[0].String(),
-		MTU: int(network.MTU), DNSServers: formatAddresses(network.DNSServers),
+		MTU: int(network.MTU), DNSServers: formatAddresses(network.DNSServers), DNSDomain: network.DNSDomain, DefaultRoute: clonePointer(network.DefaultRoute),
 	}
 }
 
@@ -69,6 +69,7 @@ func formatPortRecord(names nameResolver, viewer Actor, port *Port) apitypes.Por
 		ID: port.ID, Version: port.Version, Name: port.Name, Network: names.getNetworkName(port.NetworkID),
 		MAC: net.HardwareAddr(port.MAC[:]).String(), IP: port.Addresses[0].String(),
 		AdditionalIPs: formatAddresses(port.Addresses[1:]), Groups: append([]string{}, port.Groups...), Disabled: port.Disabled,
+		DNSName: port.DNSName,
 	}
 	if port.Limits != (apitypes.PortLimits{}) {
 		result.Limits = new(port.Limits)

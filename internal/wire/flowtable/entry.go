@@ -145,6 +145,9 @@ type Network struct {
 	MTU        uint16         `json:"mtu"`
 	CIDRs      []netip.Prefix `json:"cidrs"`
 	DNSServers []netip.Addr   `json:"dns_servers,omitempty"`
+	// DNSDomain is in lower case and has no final dot. See GetDNSDomain.
+	DNSDomain         string `json:"dns_domain,omitempty"`
+	OmitsDefaultRoute bool   `json:"omits_default_route,omitzero"`
 }
 
 // Encode returns the network's entry.
@@ -152,11 +155,18 @@ func (n Network) Encode() Entry {
 	buffer := binary.AppendUvarint(beginEntry(KindNetwork, n.ID), n.TenantID)
 	buffer = binary.AppendUvarint(buffer, uint64(n.MTU))
 	buffer = appendList(buffer, n.CIDRs, appendPrefix)
-	return Entry(appendList(buffer, n.DNSServers, appendAddress))
+	buffer = appendTaggedString(appendList(buffer, n.DNSServers, appendAddress), tagDNSDomain, n.DNSDomain)
+	if n.OmitsDefaultRoute {
+		buffer = append(buffer, tagOmitsDefaultRoute)
+	}
+	return Entry(buffer)
 }
 
 func (d *decoder) readNetwork(id uint64) Network {
-	return Network{ID: id, TenantID: d.readUvarint(), MTU: d.readUint16(), CIDRs: d.readPrefixes(), DNSServers: d.readAddresses()}
+	return Network{
+		ID: id, TenantID: d.readUvarint(), MTU: d.readUint16(), CIDRs: d.readPrefixes(), DNSServers: d.readAddresses(),
+		DNSDomain: d.readTaggedString(tagDNSDomain), OmitsDefaultRoute: d.readTag(tagOmitsDefaultRoute),
+	}
 }
 
 func (e Entry) decodeNetwork() Network {

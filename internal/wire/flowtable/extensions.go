@@ -16,6 +16,13 @@ const (
 	// These need feature level 4.
 	tagPublicAddress
 	tagPortBlock
+	tagDNSName
+)
+
+// The tags of a network's extensions, which need feature level 4.
+const (
+	tagDNSDomain         = iota + 1
+	tagOmitsDefaultRoute // It has no value.
 )
 
 // maxEarlierBindingCount bounds Port.EarlierBindings.
@@ -37,6 +44,20 @@ func (d *decoder) readTag(tag byte) bool {
 	}
 	d.input = d.input[1:]
 	return true
+}
+
+func appendTaggedString(buffer []byte, tag byte, value string) []byte {
+	if value == "" {
+		return buffer
+	}
+	return appendString(append(buffer, tag), value)
+}
+
+func (d *decoder) readTaggedString(tag byte) string {
+	if !d.readTag(tag) {
+		return ""
+	}
+	return d.readString()
 }
 
 // PortLimits are the limits that an administrator sets on a port. A zero field means no limit.
@@ -67,7 +88,7 @@ func (p *Port) appendExtensions(buffer []byte) []byte {
 	if p.PreviousBinding.HostID != 0 {
 		buffer = appendFormerBinding(append(buffer, tagPreviousBinding), p.PreviousBinding)
 	}
-	return p.Outside.appendExtensions(p.appendLevel3Extensions(buffer))
+	return appendTaggedString(p.Outside.appendExtensions(p.appendLevel3Extensions(buffer)), tagDNSName, p.DNSName)
 }
 
 func (p *Port) appendLevel3Extensions(buffer []byte) []byte {

@@ -27,7 +27,7 @@ func (t *Table) selectNAT(endpoint *Endpoint, privateIP netip.Addr) (outsideID u
 	access := endpoint.GetOutsideAccess()
 	virtualIP, isCandidate := t.findOwnVirtualIP(endpoint, privateIP)
 	switch {
-	case access.OneToOne.AllocationID != 0 && privateIP == endpoint.getPrimaryAddress():
+	case access.OneToOne.AllocationID != 0 && privateIP == endpoint.GetPrimaryAddress():
 		return t.newOneToOneNAT(endpoint, access.OneToOne, privateIP)
 	case isCandidate && virtualIP.public.AllocationID != 0:
 		return t.newOneToOneNAT(endpoint, virtualIP.public, privateIP)
@@ -41,7 +41,7 @@ func (t *Table) selectNAT(endpoint *Endpoint, privateIP netip.Addr) (outsideID u
 // findNAT returns the NAT of endpoint that has outsideID, or the zero value.
 func (t *Table) findNAT(endpoint *Endpoint, outsideID uint64) (nat NAT) {
 	access, foundID := endpoint.GetOutsideAccess(), uint64(0)
-	if primary := endpoint.getPrimaryAddress(); !IsSharedID(outsideID) && access.OneToOne.AllocationID != 0 && primary.Is4() {
+	if primary := endpoint.GetPrimaryAddress(); !IsSharedID(outsideID) && access.OneToOne.AllocationID != 0 && primary.Is4() {
 		foundID, nat = t.newOneToOneNAT(endpoint, access.OneToOne, primary)
 	} else if access.Shared.AllocationID != 0 {
 		foundID, nat = t.newSharedNAT(endpoint, &access.Shared)
@@ -178,11 +178,4 @@ func (t *Table) getNetworkMTU(networkID uint64) uint16 {
 	fields, _ := t.openNetwork(networkID)
 	fields.readUvarint() // The tenant id.
 	return fields.readUint16()
-}
-
-func (e *Endpoint) getPrimaryAddress() (primary netip.Addr) {
-	for primary = range e.iterateAddresses {
-		break
-	}
-	return primary
 }

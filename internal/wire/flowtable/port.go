@@ -51,6 +51,8 @@ type Port struct {
 	// MoveCount is the number of times that the port has left a host. A host that missed its departure and return sees a change.
 	MoveCount uint64        `json:"move_count,omitzero"`
 	Outside   OutsideAccess `json:"outside,omitzero"`
+	// DNSName is one label in lower case.
+	DNSName string `json:"dns_name,omitempty"`
 }
 
 // Encode returns the port's entry.
@@ -96,6 +98,7 @@ func (d *decoder) skipPort() {
 	d.readTunnelMTUs()
 	d.skipMoves()
 	d.readOutsideAccess()
+	d.readTaggedString(tagDNSName)
 	for address := range endpoint.iterateAddresses {
 		if !address.IsValid() {
 			d.fail("port address length is not 4 or 16")
@@ -112,7 +115,7 @@ func (e Entry) decodePort() Port {
 		port.Bindings[index].TunnelMTU = endpoint.GetTunnelMTUs()[index]
 	}
 	port.MoveCount, port.EarlierBindings = endpoint.GetMoves()
-	port.Outside = endpoint.GetOutsideAccess()
+	port.Outside, port.DNSName = endpoint.GetOutsideAccess(), endpoint.GetDNSName()
 	for address := range endpoint.iterateAddresses {
 		port.Addresses = append(port.Addresses, address)
 	}

@@ -12,6 +12,8 @@ type segment struct {
 	revision uint64
 	// endpointsByAddress also has the virtual IPs.
 	endpointsByAddress tree[Entry]
+	// portsByName has the ids of the bound ports with a DNS name, by getNameKey.
+	portsByName tree[uint64]
 	// prefixes has the peers, by the first address of each of their disjoint CIDRs, and the routes, by getRouteKey.
 	prefixes                  tree[Entry]
 	classifiers               [2]classifier // By Direction.
@@ -31,6 +33,8 @@ func (s *segment) clone(revision uint64) *segment {
 	cloned.copyFrom(&s.EntrySet)
 	cloned.endpointsByAddress.cloneForWrite()
 	cloned.prefixes.cloneForWrite()
+	cloned.portsByName = s.portsByName
+	cloned.portsByName.cloneForWrite()
 	return cloned
 }
 
@@ -43,9 +47,9 @@ func getAddressKey(address netip.Addr) uint64 {
 	return uint64(binary.BigEndian.Uint32(octets[:]))
 }
 
-// visitAddressKeys calls visit with the index and key of each IPv4 address of
-// an endpoint entry, of each IPv4 CIDR of a peer entry, or of a virtual IP or a route.
-func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], key uint64)) {
+// visitAddressKeys calls visit with the index and key of each IPv4 address of an endpoint entry, of each IPv4 CIDR of
+// a peer entry, or of a virtual IP or a route. It returns the entry's key in portsByName, or 0.
+func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], key uint64)) (nameKey uint64) {
 	switch kind := entry.Key().Kind; {
 	case kind.IsEndpoint():
 		endpoint := entry.decodeEndpoint(s.networkID)
@@ -54,6 +58,7 @@ func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], k
 				visit(&s.endpointsByAddress, getAddressKey(address))
 			}
 		}
+		return endpoint.getNameKey()
 	case kind == KindVirtualIP:
 		visit(&s.endpointsByAddress, getAddressKey(entry.decodeVirtualIPView().address))
 	case kind == KindRoute:
@@ -65,6 +70,7 @@ func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], k
 			}
 		}
 	}
+	return 0
 }
 
 // updateIndexes replaces removed with added, which has the same key. Either entry may be "".
@@ -79,18 +85,21 @@ func (s *segment) updateIndexes(removed, added Entry) {
 		s.virtualIPCount += int32(min(len(added), 1) - min(len(removed), 1))
 	}
 	// Adding first overwrites the addresses that remain, which is cheaper than deleting them.
+	var removedNameKey, addedNameKey uint64
 	if added != "" {
-		s.visitAddressKeys(added, func(index *tree[Entry], key uint64) { index.Set(key, added) })
+		addedNameKey = s.visitAddressKeys(added, func(index *tree[Entry], key uint64) { index.Set(key, added) })
 	}
-	if removed == "" || removed == added {
-		return
+	if removed != "" && removed != added {
+		removedNameKey = s.visitAddressKeys(removed, func(index *tree[Entry], key uint64) {
+			// An earlier instruction of the same update may have reassigned the address too.
+			if owner, _ := index.Get(key); owner == removed {
+				index.Delete(key)
+			}
+		})
 	}
-	s.visitAddressKeys(removed, func(index *tree[Entry], key uint64) {
-		// An earlier instruction of the same update may have reassigned the address too.
-		if owner, _ := index.Get(key); owner == removed {
-			index.Delete(key)
-		}
-	})
+	if removedNameKey != addedNameKey {
+		s.replaceNameKey(cmp.Or(removed, added).Key().ID, removedNameKey, addedNameKey)
+	}
 }
 
 // findPeer returns the id of the peered network whose CIDRs contain address.

@@ -64,6 +64,13 @@ func (g *Generator) generateOperation() apitypes.Operation {
 			Type: apitypes.OperationNetworkUpdate, Tenant: tenant,
 			Network: &apitypes.Network{Name: network, MTU: 1000 + g.random.IntN(400), DNSServers: []string{"192.0.2.53"}},
 		}},
+		{1, apitypes.Operation{
+			Type: apitypes.OperationNetworkUpdate, Tenant: tenant,
+			Network: &apitypes.Network{Name: network, DNSDomain: g.chooseValue("", "acme.example"), DefaultRoute: new(g.random.IntN(2) == 0)},
+		}},
+		{2, apitypes.Operation{
+			Type: apitypes.OperationPortUpdate, Tenant: tenant, Name: port, DNSName: new(g.chooseValue("", "web", "database")),
+		}},
 		{2, apitypes.Operation{Type: apitypes.OperationNetworkDelete, Tenant: tenant, Name: network}},
 		{14, apitypes.Operation{
 			Type: apitypes.OperationPortCreate, Tenant: tenant, Port: &apitypes.Port{Name: port, Network: network, Host: host, Groups: groups},

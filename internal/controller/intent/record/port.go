@@ -10,6 +10,9 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
+// dnsNameOverhead is the tag and the length of a DNS name in a table entry.
+const dnsNameOverhead = 2
+
 // A Port is an interface in a network.
 type Port struct {
 	ID, Version     uint64
@@ -38,6 +41,8 @@ type Port struct {
 	Outside flowtable.OutsideAccess
 	// VirtualPublicAddresses holds those of the virtual IPs that have the port as a candidate.
 	VirtualPublicAddresses []netip.Addr
+	// DNSName is empty below feature level 4.
+	DNSName string
 }
 
 // listEarlierHostIDs returns EarlierHostIDs without its zeros.
@@ -105,6 +110,9 @@ func (p *Port) GetTableSize() int {
 	if p.Outside != (flowtable.OutsideAccess{}) {
 		size += OutsideAccessSize
 	}
+	if p.DNSName != "" {
+		size += dnsNameOverhead + len(p.DNSName)
+	}
 	for _, group := range p.Groups {
 		size += GroupLengthSize + len(group)
 	}
@@ -123,7 +131,7 @@ func encodePort(p *Port, buffers *MessageBuffers) *storedpb.Port {
 		Id: p.ID, Version: p.Version, Name: p.Name, NetworkId: p.NetworkID,
 		HostId: p.HostID, MigrationHostId: p.MigrationHostID, PreviousHostId: p.PreviousHostID,
 		EarlierHostIds: p.listEarlierHostIDs(), MoveCount: p.MoveCount, GrantedHostIds: p.GrantedHostIDs, IsMigrationOffered: p.IsMigrationOffered,
-		Addresses: addresses, Groups: p.Groups, Mac: p.MAC[:], Disabled: p.Disabled,
+		Addresses: addresses, Groups: p.Groups, Mac: p.MAC[:], Disabled: p.Disabled, DnsName: p.DNSName,
 		MaxBitsPerSecond: p.Limits.BitsPerSecond, MaxPacketsPerSecond: p.Limits.PacketsPerSecond,
 		MaxNewConnectionsPerSecond: p.Limits.NewConnectionsPerSecond, MaxConcurrentConnections: p.Limits.ConcurrentConnections,
 	}
@@ -139,7 +147,7 @@ func (p *Port) overwrite(m *storedpb.Port) *Port {
 		HostID: m.HostId, MigrationHostID: m.MigrationHostId, PreviousHostID: m.PreviousHostId, MoveCount: m.MoveCount,
 		GrantedHostIDs: m.GrantedHostIds, IsMigrationOffered: m.IsMigrationOffered,
 		Addresses: collection.MapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled, Outside: decodeOutsideAccess(m),
-		VirtualPublicAddresses: collection.MapSlice(m.VirtualPublicAddresses, decodeAddress),
+		VirtualPublicAddresses: collection.MapSlice(m.VirtualPublicAddresses, decodeAddress), DNSName: m.DnsName,
 		Limits: apitypes.PortLimits{
 			BitsPerSecond: m.MaxBitsPerSecond, PacketsPerSecond: m.MaxPacketsPerSecond,
 			NewConnectionsPerSecond: m.MaxNewConnectionsPerSecond, ConcurrentConnections: m.MaxConcurrentConnections,

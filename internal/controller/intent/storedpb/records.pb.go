@@ -7,13 +7,12 @@
 package storedpb
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	machinepb "norvale.example/fabric/internal/controller/intent/machinepb"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -598,6 +597,8 @@ type Network struct {
 	Cidrs         []*Prefix              `protobuf:"bytes,5,rep,name=cidrs,proto3" json:"cidrs,omitempty"`
 	Mtu           uint32                 `protobuf:"varint,6,opt,name=mtu,proto3" json:"mtu,omitempty"`
 	DnsServers    [][]byte               `protobuf:"bytes,7,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
+	DnsDomain     string                 `protobuf:"bytes,8,opt,name=dns_domain,json=dnsDomain,proto3" json:"dns_domain,omitempty"`
+	DefaultRoute  *bool                  `protobuf:"varint,9,opt,name=default_route,json=defaultRoute,proto3,oneof" json:"default_route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +682,20 @@ func (x *Network) GetDnsServers() [][]byte {
 	return nil
 }
 
+func (x *Network) GetDnsDomain() string {
+	if x != nil {
+		return x.DnsDomain
+	}
+	return ""
+}
+
+func (x *Network) GetDefaultRoute() bool {
+	if x != nil && x.DefaultRoute != nil {
+		return *x.DefaultRoute
+	}
+	return false
+}
+
 type Port struct {
 	state                      protoimpl.MessageState `protogen:"open.v1"`
 	Id                         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -707,6 +722,7 @@ type Port struct {
 	// 0 under one-to-one NAT.
 	FirstSharedPort        uint32   `protobuf:"varint,20,opt,name=first_shared_port,json=firstSharedPort,proto3" json:"first_shared_port,omitempty"`
 	VirtualPublicAddresses [][]byte `protobuf:"bytes,21,rep,name=virtual_public_addresses,json=virtualPublicAddresses,proto3" json:"virtual_public_addresses,omitempty"`
+	DnsName                string   `protobuf:"bytes,25,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -900,6 +916,13 @@ func (x *Port) GetVirtualPublicAddresses() [][]byte {
 		return x.VirtualPublicAddresses
 	}
 	return nil
+}
+
+func (x *Port) GetDnsName() string {
+	if x != nil {
+		return x.DnsName
+	}
+	return ""
 }
 
 type Rule struct {
@@ -1958,7 +1981,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
 	"QuotaLimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value\"\xc4\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value\"\x9f\x02\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1967,7 +1990,11 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x05cidrs\x18\x05 \x03(\v2\x15.fabric.stored.PrefixR\x05cidrs\x12\x10\n" +
 	"\x03mtu\x18\x06 \x01(\rR\x03mtu\x12\x1f\n" +
 	"\vdns_servers\x18\a \x03(\fR\n" +
-	"dnsServers\"\xf3\x06\n" +
+	"dnsServers\x12\x1d\n" +
+	"\n" +
+	"dns_domain\x18\b \x01(\tR\tdnsDomain\x12(\n" +
+	"\rdefault_route\x18\t \x01(\bH\x00R\fdefaultRoute\x88\x01\x01B\x10\n" +
+	"\x0e_default_route\"\x8e\a\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1994,7 +2021,8 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\rallocation_id\x18\x12 \x01(\x04R\fallocationId\x12%\n" +
 	"\x0epublic_address\x18\x13 \x01(\fR\rpublicAddress\x12*\n" +
 	"\x11first_shared_port\x18\x14 \x01(\rR\x0ffirstSharedPort\x128\n" +
-	"\x18virtual_public_addresses\x18\x15 \x03(\fR\x16virtualPublicAddresses\"\xf0\x04\n" +
+	"\x18virtual_public_addresses\x18\x15 \x03(\fR\x16virtualPublicAddresses\x12\x19\n" +
+	"\bdns_name\x18\x19 \x01(\tR\adnsName\"\xf0\x04\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -2184,6 +2212,7 @@ func file_internal_controller_intent_storedpb_records_proto_init() {
 	file_internal_controller_intent_storedpb_history_proto_init()
 	file_internal_controller_intent_storedpb_sessions_proto_init()
 	file_internal_controller_intent_storedpb_snapshot_proto_init()
+	file_internal_controller_intent_storedpb_records_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,44 @@
+package guestdata
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPutGetDelete(t *testing.T) {
+	directory := Directory(filepath.Join(t.TempDir(), "guests"))
+	require.NoError(t, directory.Delete(7))
+	expected := Data{InstanceID: "id", Hostname: "web", PublicKeys: []string{"ssh-ed25519 AAAA"}, UserData: []byte{0x1f, 0x8b, 0xff}}
+	require.NoError(t, directory.Put(7, expected))
+	require.ErrorContains(t, directory.Put(7, Data{UserData: make([]byte, MaxUserDataSize+1)}), "the user data has more than 65536 bytes")
+	actual, err := directory.Get(7)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	info, err := os.Stat(filepath.Join(string(directory), "7.json"))
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode())
+
+	require.NoError(t, directory.Delete(7))
+	_, err = directory.Get(7)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestStoredFormat(t *testing.T) {
+	directory := t.TempDir()
+	content := `{"format_version":1,"instance_id":"id","hostname":"web","public_keys":["key"],"user_data":"IyE="}`
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "1a.json"), []byte(content), 0o600))
+	actual, err := Directory(directory).Get(0x1a)
+	require.NoError(t, err)
+	require.Equal(t, Data{InstanceID: "id", Hostname: "web", PublicKeys: []string{"key"}, UserData: []byte("#!")}, actual)
+}
+
+func TestPutFollowsNoLinkOutOfTheParent(t *testing.T) {
+	link, target := filepath.Join(t.TempDir(), "guests"), t.TempDir()
+	require.NoError(t, os.Symlink(target, link))
+	require.Error(t, Directory(link).Put(7, Data{}))
+	require.NoFileExists(t, filepath.Join(target, "7.json"))
+}
