@@ -4,27 +4,28 @@ import "slices"
 
 // A Builder makes maps from ascending keys, with full pages and one allocation for each. Its zero value is ready for use.
 type Builder struct {
-	leaf   node // Its page is reused.
-	leaves []node
+	items     page // Of the last leaf. Its array is reused.
+	itemCount int
+	leaves    []node
 }
 
 // Append requires that key is above the earlier keys of the map.
 func (b *Builder) Append(key string, value []byte) {
-	if b.leaf.isFull(key, value) {
+	if b.items.isFull(b.itemCount, key, value) {
 		b.flushLeaf()
 	}
-	b.leaf.items = b.leaf.items.appendItem([]byte(key), value)
-	b.leaf.count++
+	b.items = b.items.appendItem([]byte(key), value)
+	b.itemCount++
 }
 
 func (b *Builder) flushLeaf() {
-	b.leaves = append(b.leaves, node{items: slices.Clone(b.leaf.items), count: b.leaf.count})
-	b.leaf = node{items: b.leaf.items[:0]}
+	b.leaves = append(b.leaves, newLeaf(slices.Clone(b.items), b.itemCount))
+	b.items, b.itemCount = b.items[:0], 0
 }
 
 // Finish returns the map, and begins the next one.
 func (b *Builder) Finish() Map {
-	if b.leaf.count == 0 {
+	if b.itemCount == 0 {
 		return Map{}
 	}
 	b.flushLeaf()
@@ -32,7 +33,7 @@ func (b *Builder) Finish() Map {
 	for len(level) > 1 {
 		branches := level[:0]
 		for children := range slices.Chunk(level, maxChildCount) {
-			branches = append(branches, b.newBranch(children))
+			branches = append(branches, b.buildBranch(children))
 		}
 		level = branches
 	}
@@ -42,16 +43,11 @@ func (b *Builder) Finish() Map {
 	return built
 }
 
-func (b *Builder) newBranch(children []node) node {
-	branch, keys := node{children: slices.Clone(children), count: children[0].count}, b.leaf.items
-	for _, child := range children[1:] {
-		branch.count += child.count
-		for child.children != nil {
-			child = child.children[0]
-		}
-		key, _, _ := child.items.readItem(0)
+func (b *Builder) buildBranch(children []node) node {
+	keys := b.items
+	for index := 1; index < len(children); index++ {
+		key, _, _ := children[index].findLeaf("").getItems().readItem(0)
 		keys = keys.appendItem(key, nil)
 	}
-	branch.items = slices.Clone(keys)
-	return branch
+	return newBranchNode(newBranch(slices.Clone(keys), children...))
 }

@@ -9,7 +9,7 @@ package packed
 type Map struct{ root node }
 
 // Len returns the number of keys.
-func (m *Map) Len() int { return int(m.root.count) }
+func (m *Map) Len() int { return m.root.countItems() }
 
 // Copy takes constant time. Later writes to either map copy the pages that they change.
 func (m *Map) Copy() Map {
@@ -18,19 +18,14 @@ func (m *Map) Copy() Map {
 }
 
 // CopyImmutable is Copy for a map that is never written again. It only reads m.
-func (m *Map) CopyImmutable() Map {
-	return Map{node{items: m.root.items, children: m.root.children, count: m.root.count, isShared: true}}
-}
+func (m *Map) CopyImmutable() Map { return Map{m.root.copyAsShared()} }
 
 // Get returns the value of key.
 func (m *Map) Get(key string) (value []byte, exists bool) {
-	current := &m.root
-	for current.children != nil {
-		current = &current.children[current.findChild(key)]
-	}
-	floor := current.items.findFloor(key)
+	items := m.root.findLeaf(key).getItems()
+	floor := items.findFloor(key)
 	if floor.isEqual {
-		_, value, _ = current.items.readItem(floor.start)
+		_, value, _ = items.readItem(floor.start)
 	}
 	return value, floor.isEqual
 }
@@ -54,8 +49,8 @@ func (m *Map) Swap(key string, value []byte) (previous string) {
 }
 
 func (m *Map) set(key string, value []byte, previous *string) {
-	if sibling, siblingKey := m.root.set(key, value, true, previous); sibling.count > 0 {
-		m.root = node{items: page(nil).appendItem(siblingKey, nil), children: []node{m.root, sibling}, count: m.root.count + sibling.count}
+	if sibling, siblingKey := m.root.set(key, value, true, previous); siblingKey != nil {
+		m.root = newBranchNode(newBranch(page(nil).appendItem(siblingKey, nil), m.root, sibling))
 	}
 }
 
@@ -72,12 +67,12 @@ func (m *Map) delete(key string, previous *string) (existed bool) {
 	if !m.root.delete(key, previous) {
 		return false
 	}
-	for len(m.root.children) == 1 {
+	for !m.root.isLeaf() && m.root.getBranch().childCount == 1 {
 		isShared := m.root.isShared
-		m.root = m.root.children[0]
+		m.root = m.root.getBranch().children[0]
 		m.root.isShared = m.root.isShared || isShared
 	}
-	if m.root.count == 0 {
+	if m.Len() == 0 {
 		m.root = node{}
 	}
 	return true

@@ -142,9 +142,12 @@ func TestShorteningChangesOnlyTheWrittenCopy(t *testing.T) {
 }
 
 func getCapacity(n *node) int {
-	capacity := cap(n.items)
-	for index := range n.children {
-		capacity += getCapacity(&n.children[index])
+	if n.isLeaf() {
+		return cap(n.getItems())
+	}
+	capacity := cap(n.getBranch().keys)
+	for _, child := range n.getBranch().listChildren() {
+		capacity += getCapacity(&child)
 	}
 	return capacity
 }

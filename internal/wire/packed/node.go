@@ -1,6 +1,10 @@
 package packed
 
-import "slices"
+import (
+	"math"
+	"slices"
+	"unsafe"
+)
 
 // A leaf is split when it exceeds either limit, unless it has only one item. A search scans half of one page at each level.
 const (
@@ -9,146 +13,150 @@ const (
 	maxChildCount = 12
 )
 
-// A node is a leaf or a branch of a B+ tree. Nodes are never merged, because the array of a page shrinks with its items.
+// A node is a leaf of a B+ tree, or refers to a branch. Nodes are never merged, because the array of a page shrinks with its items.
+//
+// It has 16 bytes, where two slices would take 56: each tenant and network has a dozen roots, and each write to a shared map copies
+// the nodes of its branches.
 type node struct {
-	// In a branch, items has a key without a value for each child but the first. It is at most that child's keys, and above
-	// those of the previous child.
-	items    page
-	children []node // Nil in a leaf.
-	count    uint32 // Of the items in the leaves. Only a root may have none.
-	isShared bool   // Another node refers to items and children.
+	pointer       unsafe.Pointer // To the array of a leaf's page, or to a branch.
+	length        uint32
+	spareCapacity uint16
+	itemCount     uint8 // Of a leaf, or branchMarker. Only a root may have 0.
+	isShared      bool  // Another node has the same pointer.
 }
 
-func (n *node) findChild(key string) int { return n.items.findFloor(key).index + 1 }
+const branchMarker = math.MaxUint8
 
-// unshareBranch must precede a write to a branch.
-func (n *node) unshareBranch() {
+func newLeaf(items page, itemCount int) node {
+	return node{
+		pointer: unsafe.Pointer(unsafe.SliceData(items)), length: uint32(len(items)),
+		spareCapacity: uint16(min(cap(items)-len(items), math.MaxUint16)), itemCount: uint8(itemCount),
+	}
+}
+
+func newBranchNode(b *branch) node { return node{pointer: unsafe.Pointer(b), itemCount: branchMarker} }
+
+func (n *node) isLeaf() bool { return n.itemCount != branchMarker }
+
+// getItems requires a leaf.
+func (n *node) getItems() page {
+	return unsafe.Slice((*byte)(n.pointer), int(n.length)+int(n.spareCapacity))[:n.length]
+}
+
+// getBranch requires that n is no leaf.
+func (n *node) getBranch() *branch { return (*branch)(n.pointer) }
+
+// copyAsShared does not read n.isShared.
+func (n *node) copyAsShared() node {
+	return node{n.pointer, n.length, n.spareCapacity, n.itemCount, true}
+}
+
+func (n *node) countItems() int {
+	if n.isLeaf() {
+		return int(n.itemCount)
+	}
+	return int(n.getBranch().itemCount)
+}
+
+// getWritableBranch requires that n is no leaf.
+func (n *node) getWritableBranch() *branch {
 	if n.isShared {
-		n.items, n.children, n.isShared = n.items[:len(n.items):len(n.items)], slices.Clone(n.children), false
-		for index := range n.children {
-			n.children[index].isShared = true
+		copied := *n.getBranch()
+		for index := range copied.listChildren() {
+			copied.children[index].isShared = true
 		}
+		*n = newBranchNode(&copied)
 	}
+	return n.getBranch()
 }
 
-// set returns the new right sibling of n with its first key, or an empty node. isLast is set for the last node of a level.
+// findLeaf returns the leaf to which key belongs.
+func (n *node) findLeaf(key string) *node {
+	for !n.isLeaf() {
+		b := n.getBranch()
+		n = &b.children[b.keys.findFloor(key).index+1]
+	}
+	return n
+}
+
+// set returns the new right sibling of n with its first key, or a nil key. isLast is set for the last node of a level.
 func (n *node) set(key string, value []byte, isLast bool, previous *string) (sibling node, siblingKey []byte) {
-	floor := n.items.findFloor(key)
-	if n.children == nil {
-		n.items.copyValue(floor, previous)
-		return n.setInLeaf(floor, key, value, isLast)
+	if !n.isLeaf() {
+		return n.getWritableBranch().set(key, value, isLast, previous)
 	}
-	n.unshareBranch()
-	index := floor.index + 1
-	child, isLast := &n.children[index], isLast && index == len(n.children)-1
-	n.count -= child.count
-	sibling, siblingKey = child.set(key, value, isLast, previous)
-	n.count += child.count + sibling.count
-	if sibling.count == 0 {
-		return node{}, nil
-	}
-	// The page of a branch changes rarely, so it stays shared, and each write copies it.
-	n.items, n.children = n.items.putItem(floor.end, floor.end, string(siblingKey), nil, true), slices.Insert(n.children, index+1, sibling)
-	if len(n.children) <= maxChildCount {
-		return node{}, nil
-	}
-	leftCount := len(n.children) / 2
-	if isLast {
-		leftCount = maxChildCount
-	}
-	offset := n.items.getOffset(leftCount - 1)
-	siblingKey, _, end := n.items.readItem(offset)
-	sibling = node{items: slices.Clone(n.items[end:]), children: slices.Clone(n.children[leftCount:])}
-	for index := range sibling.children {
-		sibling.count += sibling.children[index].count
-	}
-	*n = node{items: slices.Clone(n.items[:offset]), children: slices.Clone(n.children[:leftCount]), count: n.count - sibling.count}
-	return sibling, siblingKey
-}
-
-// isFull reports whether a leaf has no room for an item.
-func (n *node) isFull(key string, value []byte) bool {
-	return n.count == maxItemCount || n.count > 0 && len(n.items)+2+len(key)+len(value) > maxPageSize
-}
-
-func (n *node) setInLeaf(floor position, key string, value []byte, isLast bool) (sibling node, siblingKey []byte) {
+	items, itemCount := n.getItems(), int(n.itemCount)
+	floor := items.findFloor(key)
+	items.copyValue(floor, previous)
 	if !floor.isEqual {
 		floor.start = floor.end
 		// Ascending keys leave the pages full.
-		if isLast && floor.end == len(n.items) && n.isFull(key, value) {
-			sibling = node{items: page(nil).putItem(0, 0, key, value, false), count: 1}
-			siblingKey, _, _ = sibling.items.readItem(0)
-			if cap(n.items) > len(n.items)*9/8 {
-				n.items, n.isShared = slices.Clone(n.items), false
+		if isLast && floor.end == len(items) && items.isFull(itemCount, key, value) {
+			if cap(items) > len(items)*9/8 {
+				*n = newLeaf(slices.Clone(items), itemCount)
 			}
-			return sibling, siblingKey
+			return newSibling(page(nil).putItem(0, 0, key, value, false), 1)
 		}
-		n.count++
+		itemCount++
 	}
-	n.items, n.isShared = n.items.putItem(floor.start, floor.end, key, value, n.isShared), false
-	if n.count == 1 || n.count <= maxItemCount && len(n.items) <= maxPageSize {
+	items = items.putItem(floor.start, floor.end, key, value, n.isShared)
+	if itemCount == 1 || itemCount <= maxItemCount && len(items) <= maxPageSize {
+		*n = newLeaf(items, itemCount)
 		return node{}, nil
 	}
-	leftCount := n.count / 2
-	offset := n.items.getOffset(int(leftCount))
-	sibling = node{items: slices.Clone(n.items[offset:]), count: n.count - leftCount}
-	n.items, n.count = slices.Clone(n.items[:offset]), leftCount
-	siblingKey, _, _ = sibling.items.readItem(0)
-	return sibling, siblingKey
+	offset := items.getOffset(itemCount / 2)
+	*n = newLeaf(slices.Clone(items[:offset]), itemCount/2)
+	return newSibling(slices.Clone(items[offset:]), itemCount-itemCount/2)
+}
+
+func newSibling(items page, itemCount int) (sibling node, firstKey []byte) {
+	firstKey, _, _ = items.readItem(0)
+	return newLeaf(items, itemCount), firstKey
 }
 
 func (n *node) delete(key string, previous *string) (existed bool) {
-	floor := n.items.findFloor(key)
-	if n.children == nil {
-		if n.items.copyValue(floor, previous); floor.isEqual {
-			n.items, n.count, n.isShared = n.items.resizeRange(floor.start, floor.end, 0, n.isShared), n.count-1, false
-		}
-		return floor.isEqual
+	if !n.isLeaf() {
+		return n.getWritableBranch().delete(key, previous)
 	}
-	n.unshareBranch()
-	index := floor.index + 1
-	if !n.children[index].delete(key, previous) {
-		return false
+	items := n.getItems()
+	floor := items.findFloor(key)
+	if items.copyValue(floor, previous); floor.isEqual {
+		*n = newLeaf(items.resizeRange(floor.start, floor.end, 0, n.isShared), int(n.itemCount)-1)
 	}
-	if n.count--; n.count > 0 && n.children[index].count == 0 {
-		if index == 0 {
-			floor.end = n.items.getOffset(1)
-		}
-		n.items, n.children = n.items.resizeRange(floor.start, floor.end, 0, true), slices.Delete(n.children, index, index+1)
-	}
-	return true
+	return floor.isEqual
 }
 
 func (n *node) getFloor(key string) (floorKey, value []byte, exists bool) {
-	floor := n.items.findFloor(key)
-	if n.children == nil && floor.index >= 0 {
-		floorKey, value, _ = n.items.readItem(floor.start)
-		return floorKey, value, true
+	if n.isLeaf() {
+		floor := n.getItems().findFloor(key)
+		if floor.index >= 0 {
+			floorKey, value, _ = n.getItems().readItem(floor.start)
+		}
+		return floorKey, value, floor.index >= 0
 	}
-	for index := min(floor.index+1, len(n.children)-1); index >= 0 && !exists; index-- {
-		floorKey, value, exists = n.children[index].getFloor(key)
+	b := n.getBranch()
+	for index := b.keys.findFloor(key).index + 1; index >= 0 && !exists; index-- {
+		floorKey, value, exists = b.children[index].getFloor(key)
 	}
 	return floorKey, value, exists
 }
 
 func (n *node) ascend(first string, yield func(key, value []byte) bool) (isComplete bool) {
-	var floor position
-	if floor.index = -1; first != "" {
-		floor = n.items.findFloor(first)
-	}
-	if n.children != nil {
-		for index := floor.index + 1; index < len(n.children); index, first = index+1, "" {
-			if !n.children[index].ascend(first, yield) {
+	if !n.isLeaf() {
+		b := n.getBranch()
+		for index := b.keys.findFloor(first).index + 1; index < int(b.childCount); index, first = index+1, "" {
+			if !b.children[index].ascend(first, yield) {
 				return false
 			}
 		}
 		return true
 	}
+	items := n.getItems()
+	floor := items.findFloor(first)
 	offset := floor.end
 	if floor.isEqual {
 		offset = floor.start
 	}
-	for items := n.items; offset < len(items); {
+	for offset < len(items) {
 		key, value, end := items.readItem(offset)
 		if offset = end; !yield(key, value) {
 			return false
@@ -158,19 +166,20 @@ func (n *node) ascend(first string, yield func(key, value []byte) bool) (isCompl
 }
 
 func (n *node) shortenWrittenValues(shorten func(value []byte) int) {
-	if n.isShared {
-		return
+	switch {
+	case n.isShared:
+	case n.isLeaf():
+		items := n.getItems()
+		shortened := items[:0]
+		for offset := 0; offset < len(items); {
+			key, value, end := items.readItem(offset)
+			shortened, offset = shortened.appendItem(key, value[:shorten(value)]), end
+		}
+		*n = newLeaf(shortened, int(n.itemCount))
+	default:
+		children := n.getBranch().listChildren()
+		for index := range children {
+			children[index].shortenWrittenValues(shorten)
+		}
 	}
-	for index := range n.children {
-		n.children[index].shortenWrittenValues(shorten)
-	}
-	if n.children != nil {
-		return
-	}
-	shortened := n.items[:0]
-	for offset := 0; offset < len(n.items); {
-		key, value, end := n.items.readItem(offset)
-		shortened, offset = shortened.appendItem(key, value[:shorten(value)]), end
-	}
-	n.items = shortened
 }

@@ -81,6 +81,11 @@ func (p page) copyValue(floor position, destination *string) {
 	}
 }
 
+// isFull reports whether a leaf with itemCount items has no room for another.
+func (p page) isFull(itemCount int, key string, value []byte) bool {
+	return itemCount == maxItemCount || itemCount > 0 && len(p)+2+len(key)+len(value) > maxPageSize
+}
+
 // getOffset returns the start of the item at index.
 func (p page) getOffset(index int) (offset int) {
 	for range index {
