@@ -16,6 +16,8 @@ type (
 	FenceResult        = apitypes.FenceResult
 	Group              = apitypes.Group
 	Version            = apitypes.Version
+	SearchItem         = apitypes.SearchItem
+	SearchResults      = apitypes.SearchResults
 	ResourceChange     = apitypes.ResourceChange
 	HistoryEntry       = apitypes.HistoryEntry
 	Host               = apitypes.Host
@@ -118,6 +120,10 @@ const (
 	MaxGrantedHostCount             = apitypes.MaxGrantedHostCount
 	OperationPortMove               = apitypes.OperationPortMove
 	OperationPortRegroup            = apitypes.OperationPortRegroup
+	OperationPortSuspend            = apitypes.OperationPortSuspend
+	OperationPortResume             = apitypes.OperationPortResume
+	OperationTenantSuspend          = apitypes.OperationTenantSuspend
+	OperationTenantResume           = apitypes.OperationTenantResume
 	OperationPortUnbind             = apitypes.OperationPortUnbind
 	OperationPortUpdate             = apitypes.OperationPortUpdate
 	OperationRestoreConfirm         = apitypes.OperationRestoreConfirm
@@ -163,6 +169,9 @@ const (
 	RoleOrchestrator                = apitypes.RoleOrchestrator
 	RoleJoin                        = apitypes.RoleJoin
 	RoleReadOnly                    = apitypes.RoleReadOnly
+	ReasonPortSuspended             = apitypes.ReasonPortSuspended
+	ReasonTenantSuspended           = apitypes.ReasonTenantSuspended
+	RoleTenantReadOnly              = apitypes.RoleTenantReadOnly
 	RoleTenant                      = apitypes.RoleTenant
 	VerdictDeliver                  = apitypes.VerdictDeliver
 	VerdictDrop                     = apitypes.VerdictDrop
@@ -235,3 +244,6 @@ func FormatProtocol(number uint8) string { return apitypes.FormatProtocol(number
 
 // HasPorts reports whether rules can match the ports of an IP protocol.
 func HasPorts(protocol uint8) bool { return apitypes.HasPorts(protocol) }
+
+// IsTenantRole reports whether the tokens of role belong to a tenant.
+func IsTenantRole(role string) bool { return apitypes.IsTenantRole(role) }

@@ -15,8 +15,13 @@ const (
 	OperationPortMove    = "port_move"    // tenant, name, host; also binds an unbound port
 	OperationPortUnbind  = "port_unbind"  // tenant, name
 	OperationPortRegroup = "port_regroup" // tenant, name, groups
-	OperationPortUpdate  = "port_update"  // tenant, name, mac?, ip?, additional_ips?, disabled?, dns_name?, limits?
+	OperationPortUpdate  = "port_update"  // tenant, name, mac?, ip?, additional_ips?, disabled?, dns_name?, limits?, labels?
 	OperationPortDelete  = "port_delete"  // tenant, name
+
+	OperationPortSuspend   = "port_suspend"   // tenant, name
+	OperationPortResume    = "port_resume"    // tenant, name
+	OperationTenantSuspend = "tenant_suspend" // tenant
+	OperationTenantResume  = "tenant_resume"  // tenant
 
 	OperationMigrationBegin    = "migration_begin"    // tenant, name, host
 	OperationMigrationComplete = "migration_complete" // tenant, name
@@ -81,6 +86,8 @@ type Operation struct {
 	DNSName       *string  `json:"dns_name,omitzero" doc:"An empty string removes the name."`
 
 	Limits *PortLimits `json:"limits,omitzero" doc:"Replaces all limits of the port. An empty object removes them. Administrators only."`
+
+	Labels map[string]string `json:"labels,omitzero" doc:"Replaces all labels of the port. An empty object removes them."`
 
 	UpdateFields []string `json:"update_fields,omitzero" doc:"In tenant_update, network_update and port_update: change only these fields of quota, network or limits."`
 

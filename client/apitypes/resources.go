@@ -40,6 +40,8 @@ type Tenant struct {
 	TableBytes    int    `json:"table_bytes,omitzero" doc:"What its ports and rules take at most in the table of a switch."`
 	ID            uint64 `json:"id"`
 	Version       uint64 `json:"version" doc:"The last version that wrote the tenant or one of its networks, ports, rules or active peerings."`
+
+	Suspended bool `json:"suspended,omitzero" doc:"An administrator has stopped the traffic of all its ports."`
 }
 
 // A Network is an isolated address space. Its first usable address is the gateway.
@@ -78,6 +80,10 @@ type Port struct {
 
 	GrantedHosts     []string `json:"granted_hosts,omitzero" readOnly:"true" doc:"The hosts that may bind the port. Tenant tokens cannot read it."`
 	MigrationOffered bool     `json:"migration_offered,omitzero" readOnly:"true" doc:"The port's host consents to a migration to a grantee."`
+
+	Labels          map[string]string `json:"labels,omitempty" doc:"Text for search and automation. It does not affect traffic."`
+	Suspended       bool              `json:"suspended,omitzero" readOnly:"true" doc:"An administrator has stopped the port's traffic."`
+	TenantSuspended bool              `json:"tenant_suspended,omitzero" readOnly:"true" doc:"An administrator has stopped the traffic of the port's tenant."`
 }
 
 // PortLimits bounds the traffic of one port. A zero field means no limit.
@@ -160,13 +166,18 @@ const (
 	RoleTenant        = "tenant"        // Reads and writes the resources of Token.Tenant.
 	RoleOrchestrator  = "orchestrator"  // Reads like RoleReadOnly, and writes all tenants, their resources and their bindings.
 	RoleJoin          = "join"          // Enrolls hosts.
+
+	RoleTenantReadOnly = "tenant-read-only" // Reads what RoleTenant reads.
 )
+
+// IsTenantRole reports whether the tokens of role belong to a tenant.
+func IsTenantRole(role string) bool { return role == RoleTenant || role == RoleTenantReadOnly }
 
 // A Token is a revocable API credential. The controller stores only the hash of its secret.
 type Token struct {
 	Name       string    `json:"name"`
-	Role       string    `json:"role" doc:"administrator, orchestrator, read-only, tenant or join."`
-	Tenant     string    `json:"tenant,omitempty" doc:"Required for the tenant role."`
+	Role       string    `json:"role" doc:"administrator, orchestrator, read-only, tenant, tenant-read-only or join."`
+	Tenant     string    `json:"tenant,omitempty" doc:"Required for the roles tenant and tenant-read-only."`
 	Host       string    `json:"host,omitempty" doc:"For the join role: the only host that may enroll. Without it, the token enrolls only unregistered hosts."`
 	ExpiresAt  time.Time `json:"expires_at,omitzero" doc:"Required for the join role."`
 	SecretHash string    `json:"secret_hash,omitempty" doc:"Hexadecimal SHA-256 of the secret. Required on creation and never returned."`

@@ -71,7 +71,7 @@ func (i *invocation) loadPlan(input *policyInput) (*policyfile.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	input.options.IsAdministrator = identity.Role != client.RoleTenant // A read-only diff shows an administrator's plan.
+	input.options.IsAdministrator = !client.IsTenantRole(identity.Role) // A read-only diff shows an administrator's plan.
 	plan, err := input.set.BuildPlan(i.ctx, i.client, input.options)
 	if err != nil {
 		return nil, err

@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/backup"
 	"norvale.example/fabric/internal/platform/daemon"
@@ -87,10 +85,8 @@ func copyBackupToPath(path string, source io.Reader) (size int64, _ error) {
 }
 
 func copyBackup(destination io.Writer, source io.Reader) (size int64, _ error) {
-	if file, isFile := destination.(*os.File); isFile {
-		if _, err := unix.IoctlGetTermios(int(file.Fd()), unix.TCGETS); err == nil {
-			return 0, fmt.Errorf("%s is a terminal, and a backup contains the CA's private key: name a file or use a pipe", file.Name())
-		}
+	if isTerminal(destination) {
+		return 0, fmt.Errorf("%s is a terminal, and a backup contains the CA's private key: name a file or use a pipe", destination.(*os.File).Name())
 	}
 	return io.Copy(destination, source)
 }

@@ -27,6 +27,7 @@ var portTable = newTable([]column[client.Port]{
 	{"LIMITS", func(port client.Port) any { return formatPortLimits(port.Limits) }},
 	{"OUTSIDE", formatPortOutside},
 	{"DNS_NAME", func(port client.Port) any { return port.DNSName }},
+	{"LABELS", func(port client.Port) any { return formatLabels(port.Labels) }},
 })
 
 func formatPortHosts(port client.Port) any {
@@ -37,10 +38,16 @@ func formatPortHosts(port client.Port) any {
 }
 
 func formatPortState(port client.Port) any {
-	if port.Disabled {
+	switch {
+	case port.Suspended:
+		return "suspended"
+	case port.TenantSuspended:
+		return "tenant-suspended"
+	case port.Disabled:
 		return "disabled"
+	default:
+		return "enabled"
 	}
-	return "enabled"
 }
 
 var groupKind = resourceKind[client.Group]{
@@ -61,6 +68,9 @@ func (a *application) newPortCommand() *cobra.Command {
 		a.newPortRegroupCommand(),
 		a.newPortLimitsCommand(),
 		a.newPortGrantCommand(),
+		a.newPortLabelCommand(),
+		a.newNamedOperationCommand("suspend NAME", "Stop all traffic of a port, such that its tenant cannot undo it", client.OperationPortSuspend),
+		a.newNamedOperationCommand("resume NAME", "End the suspension of a port", client.OperationPortResume),
 		a.newOperationCommand("move NAME HOST", "Bind a port to a host, keeping its id and addresses",
 			&client.Operation{Type: client.OperationPortMove}, setTenant, setName, setHost),
 		a.newNamedOperationCommand("unbind NAME", "Detach a port from its host", client.OperationPortUnbind),
@@ -87,7 +97,7 @@ func setHost(i *invocation, operation *client.Operation) error {
 func (a *application) newPortCreateCommand() *cobra.Command {
 	port := &client.Port{}
 	command := a.newOperationCommand("create NAME", "Create a port; an omitted address is allocated",
-		&client.Operation{Type: client.OperationPortCreate, Port: port}, setTenant, bindArguments(&port.Name), setInitialLimits)
+		&client.Operation{Type: client.OperationPortCreate, Port: port}, setTenant, bindArguments(&port.Name), setInitialLimits, setInitialLabels)
 	command.Example = "  fabricctl port create web-1 -t acme --network web --host host-0001 --groups frontend --wait"
 	flags := command.Flags()
 	flags.StringVar(&port.Network, "network", "", "`name` of the network")
@@ -95,6 +105,7 @@ func (a *application) newPortCreateCommand() *cobra.Command {
 	flags.StringSliceVar(&port.Groups, "groups", nil, "comma-separated group `names`")
 	flags.BoolVar(&port.Disabled, "disabled", false, "create the port disabled")
 	flags.StringVar(&port.DNSName, "dns-name", "", "`label` by which the network's guests resolve the port")
+	flags.StringArray("label", nil, "label as `KEY=VALUE`; repeatable")
 	addAddressFlags(command, &port.MAC, &port.IP, &port.AdditionalIPs)
 	addLimitFlags[client.PortLimits](command, "traffic `limit` (administrators only)")
 	markFlagsRequired(command, "network")

@@ -63,7 +63,7 @@ func NewCommand(defaults client.Config) *cobra.Command {
 		routeKind.newCommand(a, a.newRoutePutCommand()), virtualIPKind.newCommand(a, a.newVirtualIPPutCommand()))
 	addGroup("Files", a.newApplyCommand(), a.newDiffCommand(), a.newExportCommand(), a.newTransactionCommand())
 	addGroup("Diagnosis", a.newStatusCommand(), a.newEnforcementCommand(), a.newPendingCommand(), a.newTraceCommand(),
-		a.newHistoryCommand(), a.newWatchCommand(), a.newTopCommand(), a.newIdentityCommand())
+		a.newSearchCommand(), a.newHistoryCommand(), a.newWatchCommand(), a.newTopCommand(), a.newIdentityCommand())
 	addGroup("Administration", a.newHostCommand(), a.newReplicaCommand(), a.newTokenCommand(), a.newSnapshotCommand(),
 		a.newFeatureLevelCommand(), a.newAddressPoolCommand())
 	return root
@@ -88,6 +88,8 @@ type invocation struct {
 	output    *bufio.Writer // Keeps the first write error, which the final Flush reports.
 	// standardOutput is the destination of output, without its buffer.
 	standardOutput io.Writer
+	// standardError is the destination of warnings.
+	standardError io.Writer
 	// committedChange is set by recordCommit.
 	committedChange string
 }
@@ -116,7 +118,7 @@ func (a *application) newCommand(use, short string, run func(*invocation) error)
 				application: a, ctx: command.Context(), arguments: arguments, flags: command.Flags(),
 				input: command.InOrStdin(), output: bufio.NewWriter(interruptibleWriter{command.Context(), command.OutOrStdout()}),
 				warnings:       interruptibleWriter{command.Context(), command.ErrOrStderr()},
-				standardOutput: command.OutOrStdout(),
+				standardOutput: command.OutOrStdout(), standardError: command.ErrOrStderr(),
 			}
 			if _, isOffline := command.Annotations[offlineAnnotation]; !isOffline {
 				var err error

@@ -19,18 +19,25 @@ var tenantTable = newTable([]column[client.Tenant]{
 	{"PEERINGS", func(tenant client.Tenant) any { return formatUsage(tenant.PeeringCount, tenant.Quota.MaxPeerings) }},
 	{"CHANGES_PER_SECOND", func(tenant client.Tenant) any { return omitZero(tenant.Quota.ChangesPerSecond) }},
 	{"PUBLIC_IPS", func(tenant client.Tenant) any { return formatUsage(tenant.PublicIPCount, tenant.Quota.MaxPublicIPs) }},
+	{"SUSPENDED", func(tenant client.Tenant) any { return tenant.Suspended }},
 })
 
 func formatUsage(count, limit int) string { return fmt.Sprintf("%d/%d", count, limit) }
 
 func (a *application) newTenantCommand() *cobra.Command {
-	deletion := &client.Operation{Type: client.OperationTenantDelete}
+	newSubcommand := func(use, short, operationType string, steps ...operationStep) *cobra.Command {
+		operation := &client.Operation{Type: operationType}
+		return a.newOperationCommand(use, short, operation, append([]operationStep{bindArguments(&operation.Tenant)}, steps...)...)
+	}
 	return newParentCommand("tenant", "Manage tenants and their quotas",
 		tenantTable.newListCommand(a, "list", "List tenants with their usage and quotas", readCluster((*client.Client).ListTenants)),
 		tenantTable.newGetCommand(a, "get NAME", "Show a tenant", readByName((*client.Client).GetTenant)),
 		a.newTenantCreateCommand(),
 		a.newQuotaCommand(),
-		a.newOperationCommand("delete NAME", "Delete a tenant and everything that it owns", deletion, bindArguments(&deletion.Tenant)),
+		newSubcommand("suspend NAME", "Stop the traffic of all present and future ports of a tenant", client.OperationTenantSuspend),
+		newSubcommand("resume NAME", "End the suspension of a tenant", client.OperationTenantResume),
+		addConfirmationFlag(newSubcommand("delete NAME", "Delete a tenant and everything that it owns", client.OperationTenantDelete,
+			confirmTenantDeletion)),
 	)
 }
 

@@ -56,7 +56,7 @@ func (a *application) newTokenCreateCommand() *cobra.Command {
 	command := a.newCommand("create NAME", summary, func(i *invocation) (err error) {
 		issued.Name = i.arguments[0]
 		// An explicit --tenant with another role is sent so that the controller rejects it.
-		if issued.Role == client.RoleTenant || i.flags.Changed("tenant") {
+		if client.IsTenantRole(issued.Role) || i.flags.Changed("tenant") {
 			issued.Tenant = i.tenantFlag
 		}
 		switch {
@@ -82,7 +82,7 @@ func (a *application) newTokenCreateCommand() *cobra.Command {
 	command.Example = "  fabricctl token create acme-ci --role tenant --tenant acme\n" +
 		"  fabricctl token create rack-7 --role join --lifetime 30m"
 	flags := command.Flags()
-	flags.StringVar(&issued.Role, "role", "", "administrator, orchestrator, read-only, tenant (with --tenant) or join")
+	flags.StringVar(&issued.Role, "role", "", "administrator, orchestrator, read-only, join, or with --tenant: tenant or tenant-read-only")
 	flags.StringVar(&issued.Host, "host", "", "for the join role: the `name` of the only host that may enroll, even if it is registered")
 	flags.DurationVar(&lifetime, "lifetime", 0, "time until the token expires (default 1h for the join role, otherwise unlimited)")
 	markFlagsRequired(command, "role")

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"maps"
 	"reflect"
 	"regexp"
 	"slices"
@@ -119,7 +120,7 @@ func writeMapping(writer io.Writer, structValue reflect.Value, firstPrefix, inde
 
 // formatField returns a field's value in YAML flow style, or "" if the field is absent.
 func formatField(value reflect.Value) string {
-	if value.IsZero() || (value.Kind() == reflect.Slice && value.Len() == 0) {
+	if value.IsZero() || (value.Kind() == reflect.Slice || value.Kind() == reflect.Map) && value.Len() == 0 {
 		return ""
 	}
 	value = reflect.Indirect(value)
@@ -132,6 +133,12 @@ func formatField(value reflect.Value) string {
 			elements = append(elements, formatField(value.Index(index)))
 		}
 		return "[" + strings.Join(elements, ", ") + "]"
+	case reflect.Map:
+		texts := value.Interface().(map[string]string)
+		for _, key := range slices.Sorted(maps.Keys(texts)) {
+			elements = append(elements, quoteIfAmbiguous(key)+": "+quoteIfAmbiguous(texts[key]))
+		}
+		return "{" + strings.Join(elements, ", ") + "}"
 	case reflect.Struct:
 		for _, known := range schemas[value.Type()] {
 			if text := formatField(value.FieldByIndex(known.index)); text != "" {

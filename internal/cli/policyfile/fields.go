@@ -151,6 +151,8 @@ func (s *source) decodeField(known schemaField, node *yaml.Node, structValue ref
 
 func decodeValue(node *yaml.Node, target reflect.Value) error {
 	switch {
+	case target.Kind() == reflect.Map:
+		return decodeTextMap(node, target.Addr().Interface().(*map[string]string))
 	case target.Kind() != reflect.Slice:
 		return decodeScalar(node, target)
 	case node.Kind != yaml.SequenceNode:
@@ -163,6 +165,26 @@ func decodeValue(node *yaml.Node, target reflect.Value) error {
 		}
 	}
 	return nil
+}
+
+// decodeTextMap keeps each key and value as it is written, so 1.10 and no stay text.
+func decodeTextMap(node *yaml.Node, target *map[string]string) error {
+	if node.Kind != yaml.MappingNode {
+		return errors.New("expected a mapping, such as {key: value} or {}")
+	}
+	fields, err := listFields(node)
+	*target = make(map[string]string, len(fields))
+	for _, present := range fields {
+		value := resolveAlias(present.node)
+		if _, isRepeated := (*target)[present.name]; isRepeated {
+			return fmt.Errorf("the key %q is repeated in line %d", present.name, present.node.Line)
+		}
+		if value.Kind != yaml.ScalarNode || isNull(value) {
+			return fmt.Errorf(`the key %q needs a single value: write "" for an empty one`, present.name)
+		}
+		(*target)[present.name] = value.Value
+	}
+	return err
 }
 
 // decodeScalar interprets a scalar by the type of its field, so the name 007 stays text and 080 is eighty.

@@ -2,6 +2,7 @@ package policyfile
 
 import (
 	"cmp"
+	"maps"
 	"net"
 	"slices"
 
@@ -112,9 +113,13 @@ func (p *tenantPlanner) addPortUpdates(c *change[client.Port]) {
 	if desired.DNSName != current.DNSName {
 		update.DNSName = &desired.DNSName
 	}
+	if !maps.Equal(desired.Labels, current.Labels) {
+		update.Labels = map[string]string{}
+		maps.Copy(update.Labels, desired.Labels)
+	}
 	isRegrouped, isMoved := !slices.Equal(current.Groups, desired.Groups), current.Host != desired.Host
-	isUpdated := update.Limits != nil || update.DNSName != nil || desired.MAC != current.MAC || desired.IP != current.IP || desired.Disabled != current.Disabled ||
-		!slices.Equal(desired.AdditionalIPs, current.AdditionalIPs)
+	isUpdated := update.Limits != nil || update.DNSName != nil || update.Labels != nil || desired.MAC != current.MAC || desired.IP != current.IP ||
+		desired.Disabled != current.Disabled || !slices.Equal(desired.AdditionalIPs, current.AdditionalIPs)
 	if isUpdated || !isRegrouped && !isMoved {
 		addOperation(update)
 	}

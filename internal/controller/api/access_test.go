@@ -34,7 +34,7 @@ var permittedRoutes = map[string][]string{
 		"get_version", "list_history", "watch_history", "trace_packet", "list_tenants", "get_tenant", "get_policy",
 		"list_networks", "get_network", "list_ports", "list_rules", "get_rule", "list_groups", "list_peerings",
 		"get_tenant_enforcement", "stream_enforcement", "list_address_pools", "list_public_ips", "get_public_ip",
-		"list_routes", "get_route", "list_virtual_ips", "get_virtual_ip",
+		"search", "list_routes", "get_route", "list_virtual_ips", "get_virtual_ip",
 	},
 }
 
@@ -90,6 +90,9 @@ func (f *fixture) buildRequest(route documentedRoute, tenant string) (target, bo
 		if parameter.In == "query" && parameter.Name == "tenant" {
 			target += "?tenant=" + tenant
 		}
+	}
+	if route.ID == "search" {
+		target += "&query=e"
 	}
 	if route.RequestBody != nil {
 		body = encodeJSON(f.t, f.buildBody(route.ID, tenant))
@@ -285,4 +288,32 @@ func testEnrollment(t *testing.T) {
 	request.SigningRequest = string(signingRequest)
 	_, err = installer.Enroll(t.Context(), request)
 	requireProblem(t, err, "already_exists")
+}
+
+func TestReadOnlyTenantTokenReadsWhatItsTenantReadsAndWritesNothing(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		token := f.createToken(client.Token{Name: "viewer", Role: client.RoleTenantReadOnly, Tenant: "acme"})
+		for _, route := range f.listDocumentedRoutes() {
+			for tenant := range f.versions {
+				target, body := f.buildRequest(route, tenant)
+				actual := f.send(token, route.method, target, body)
+				if slices.Contains([]string{"commit_transaction", "create_session", "commit_batch"}, route.ID) {
+					assert.Equal(t, http.StatusForbidden, actual.status, route.ID)
+					continue
+				}
+				expected := f.send(f.tokens[client.RoleTenant], route.method, target, body)
+				assert.Equal(t, expected.status, actual.status, route.ID)
+				if route.ID != "get_identity" && actual.status != http.StatusForbidden {
+					assert.Equal(t, expected.body, actual.body, route.ID)
+				}
+			}
+		}
+	})
+}
+
+func (f *fixture) getTokenVersion(name string) uint64 {
+	tokens, err := f.Client.ListTokens(f.t.Context())
+	require.NoError(f.t, err)
+	return tokens[slices.IndexFunc(tokens, func(token client.Token) bool { return token.Name == name })].Version
 }

@@ -185,10 +185,10 @@ func testPaging(t *testing.T) {
 
 	entries, err := f.Client.ListHistory(t.Context(), client.HistoryOptions{Tenant: "acme"})
 	require.NoError(t, err)
-	require.Len(t, entries, 3)
-	const target = "/v1/history?tenant=acme&limit=2"
-	require.Equal(t, [][]client.HistoryEntry{entries[:2], entries[2:]}, readAllPages[client.HistoryEntry](f, target, "after", "0"))
-	require.Equal(t, [][]client.HistoryEntry{{entries[2], entries[1]}, {entries[0]}},
+	require.Len(t, entries, 4) // The second one creates the token.
+	const target = "/v1/history?tenant=acme&limit=3"
+	require.Equal(t, [][]client.HistoryEntry{entries[:3], entries[3:]}, readAllPages[client.HistoryEntry](f, target, "after", "0"))
+	require.Equal(t, [][]client.HistoryEntry{{entries[3], entries[2], entries[1]}, {entries[0]}},
 		readAllPages[client.HistoryEntry](f, target, "before", fmt.Sprint(uint64(math.MaxUint64))))
 }
 
@@ -206,6 +206,7 @@ func testWatchShowsOwnTenantUntilRevocation(t *testing.T) {
 		require.Equal(t, expected, entry.Version)
 	}
 	requireNextVersion(f.versions["acme"])
+	requireNextVersion(f.getTokenVersion("acme-token"))
 	f.commit(newRulePut("globex", "new", client.ActionAllow))
 	requireNextVersion(f.commit(newRulePut("acme", "new", client.ActionAllow)))
 

@@ -83,7 +83,7 @@ func TestWatchShowsTheDeletionOfItsTenant(t *testing.T) {
 func testWatchShowsTheDeletionOfItsTenant(t *testing.T) {
 	f := newFixture(t)
 	expectedVersions := []uint64{f.commit(newRulePut("acme", "new", client.ActionAllow))}
-	options := client.HistoryOptions{Tenant: "acme", After: f.versions["acme"]}
+	options := client.HistoryOptions{Tenant: "acme", After: f.getTokenVersion("acme-token")}
 	// The first watch runs during the deletion, and the second starts after it.
 	for _, isRunning := range []bool{true, false} {
 		readEntry, stop := iter.Pull2(f.Client.Watch(t.Context(), options))

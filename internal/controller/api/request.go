@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"time"
 
-	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/intent"
 )
@@ -57,7 +56,7 @@ type request struct {
 }
 
 func (r *request) isFromTenant() bool {
-	return r.actor.Role == client.RoleTenant
+	return r.actor.IsTenant()
 }
 
 // getOwnerID returns the id of r's tenant, or of its token if it has none. Both come from one counter.

@@ -15,8 +15,8 @@ const (
 	contentTypeNDJSON  = "application/x-ndjson"
 )
 
-// encodingOptions replaces invalid UTF-8, which an error message can quote from a path or a header.
-var encodingOptions = jsontext.AllowInvalidUTF8(true)
+// encodingOptions replaces invalid UTF-8, which an error message can quote from a path or a header. It sorts labels.
+var encodingOptions = json.JoinOptions(jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
 
 func writeJSON(writer io.Writer, value any) error {
 	return json.MarshalWrite(writer, value, encodingOptions)

@@ -30,7 +30,7 @@ type route struct {
 var (
 	administrators = []string{client.RoleAdministrator}
 	operators      = []string{client.RoleAdministrator, client.RoleOrchestrator, client.RoleReadOnly}
-	readers        = []string{client.RoleAdministrator, client.RoleOrchestrator, client.RoleReadOnly, client.RoleTenant}
+	readers        = []string{client.RoleAdministrator, client.RoleOrchestrator, client.RoleReadOnly, client.RoleTenant, client.RoleTenantReadOnly}
 	writers        = []string{client.RoleAdministrator, client.RoleOrchestrator, client.RoleTenant}
 	enrollers      = []string{client.RoleAdministrator, client.RoleJoin}
 )

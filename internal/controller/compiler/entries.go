@@ -92,7 +92,7 @@ func encodePort(state *intent.State, port *intent.Port) flowtable.Entry {
 		return ""
 	}
 	entry := flowtable.Port{
-		ID: port.ID, MAC: port.MAC, Disabled: port.Disabled, Addresses: port.Addresses, Groups: port.Groups,
+		ID: port.ID, MAC: port.MAC, Disabled: state.IsPortBlocked(port), Addresses: port.Addresses, Groups: port.Groups,
 		Limits: flowtable.PortLimits(port.Limits), Bindings: make([]flowtable.Binding, 0, 2), MoveCount: port.MoveCount,
 		Outside: port.Outside, DNSName: port.DNSName,
 	}

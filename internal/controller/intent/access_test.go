@@ -24,6 +24,7 @@ func TestRolesLimitOperationTypes(t *testing.T) {
 	}
 	for actor, allowedTypes := range map[*fixture][]string{
 		f.createActor("reader", "role: read-only"):                                nil,
+		f.createActor("viewer", "role: tenant-read-only, tenant: acme"):           nil,
 		f.createActor("joiner", `role: join, expires_at: "2030-01-01T00:00:00Z"`): {"host_enroll"},
 		f.createTenantActor("acme"):                                               tenantTypes,
 		f.authenticateHost("h1"):                                                  hostTypes,
@@ -68,6 +69,9 @@ func TestTenantSeesNoHostsAndNoOtherTenant(t *testing.T) {
 	require.Equal(t, []apitypes.HistoryEntry{{
 		Version: 1, Time: testTime, Actor: "administrator", OperationCount: 2,
 		Operations: []apitypes.OperationSummary{{Type: "tenant_create", Tenant: "acme"}, {Type: "port_create", Tenant: "acme", Name: "p1"}},
+	}, {
+		Version: 2, Time: testTime, Actor: "administrator", OperationCount: 1,
+		Operations: []apitypes.OperationSummary{{Type: "token_create", Tenant: "acme", Name: "acme-token"}},
 	}}, entries)
 }
 

@@ -75,7 +75,8 @@ func (c *Command) encodeBody() ([]byte, error) {
 	if c.encodedBody != nil {
 		return c.encodedBody, nil
 	}
-	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation, c.Reservation, c.SessionNonce, c.Batch, c.refusal})
+	// A retry must have the same hash, whatever the iteration order of its maps.
+	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation, c.Reservation, c.SessionNonce, c.Batch, c.refusal}, json.Deterministic(true))
 }
 
 // Encode returns the command in the log format of the committed featureLevel: a binary header and a JSON body, which may be compressed.

@@ -152,7 +152,7 @@ func describeInput(operation *apitypes.Operation) resourceInput {
 }
 
 func countListItems(operation *apitypes.Operation) int {
-	count := len(operation.Groups) + len(operation.Hosts) + len(operation.AdditionalIPs) + len(operation.Networks)
+	count := len(operation.Groups) + len(operation.Hosts) + len(operation.AdditionalIPs) + len(operation.Networks) + len(operation.Labels)
 	for _, field := range resourceFieldDescriptors {
 		input, _ := field.describe(operation)
 		count += input.itemCount
@@ -169,7 +169,7 @@ func describeNetworkInput(operation *apitypes.Operation) (input resourceInput, i
 
 func describePortInput(operation *apitypes.Operation) (input resourceInput, isPresent bool) {
 	if port := operation.Port; port != nil {
-		return resourceInput{port.Name, port.Network, len(port.Groups) + len(port.AdditionalIPs)}, true
+		return resourceInput{port.Name, port.Network, len(port.Groups) + len(port.AdditionalIPs) + len(port.Labels)}, true
 	}
 	return input, false
 }

@@ -33,6 +33,10 @@ func setEachField(value reflect.Value, visit func()) {
 		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
 		setEachField(value.Index(0), visit)
 		value.SetLen(0)
+	case kind == reflect.Map:
+		value.Set(reflect.ValueOf(map[string]string{"x": "x"}))
+		visit()
+		value.Clear()
 	case kind == reflect.String:
 		value.SetString("x")
 	case kind == reflect.Bool:

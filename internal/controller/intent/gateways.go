@@ -112,7 +112,7 @@ func (t *transaction) markPortMappingsChanged(port *Port) {
 // markTargetChanged leaves out a write that the gateways do not see, such as a change of groups.
 func (t *transaction) markTargetChanged(previous, next *Port) {
 	if previous == nil || next == nil || previous.Outside != next.Outside || previous.Disabled != next.Disabled ||
-		previous.HostID != next.HostID || previous.MigrationHostID != next.MigrationHostID {
+		previous.IsSuspended != next.IsSuspended || previous.HostID != next.HostID || previous.MigrationHostID != next.MigrationHostID {
 		t.markPortMappingsChanged(previous)
 		t.markPortMappingsChanged(next)
 	}
@@ -170,9 +170,9 @@ func (s *State) BuildMapping(address netip.Addr, firstPort uint16) (mapping flow
 	return mapping, firstPort == 0 || len(mapping.Targets) > 0
 }
 
-// appendTarget leaves out a port that is nil, unbound or disabled.
+// appendTarget leaves out a port that is nil, unbound, disabled or suspended.
 func (s *State) appendTarget(targets []flowtable.Target, port *Port) []flowtable.Target {
-	if port == nil || port.HostID == 0 || port.Disabled {
+	if port == nil || port.HostID == 0 || s.IsPortBlocked(port) {
 		return targets
 	}
 	target := flowtable.Target{PortID: port.ID}

@@ -144,7 +144,7 @@ func (r *VersionRead) formatChange(stored *storedpb.RecordChange, names storedNa
 		kind.replaceVersion(value, pendingVersion, r.version)
 		var resource any
 		change.Name, resource = kind.formatStoredValue(names, r.actor, value)
-		return json.Marshal(resource)
+		return json.Marshal(resource, json.Deterministic(true))
 	}
 	change.Kind = kind.getName()
 	if change.Before, err = formatValue(stored.Before); err == nil {

@@ -24,6 +24,9 @@ func getAcceptedFields(operationType string, fields fieldSet, featureLevel int) 
 	if featureLevel < Level2 && operationType == apitypes.OperationHostDecommission {
 		return fields &^ fieldTunnelAddress
 	}
+	if featureLevel < Level2 {
+		return fields &^ fieldLabels
+	}
 	return fields
 }
 

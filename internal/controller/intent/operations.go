@@ -131,7 +131,11 @@ func (t *transaction) executeOperation(operation *apitypes.Operation) *Error {
 		}
 		t.tenant = tenant
 	}
+	writeCount := len(t.writes)
 	if err := descriptor.execute(t, operation); err != nil {
+		return err
+	}
+	if err := t.checkSuspensionsKept(t.writes[writeCount:]); err != nil {
 		return err
 	}
 	if t.checksInput() && level2Checks[operation.Type] != nil {
@@ -139,10 +143,13 @@ func (t *transaction) executeOperation(operation *apitypes.Operation) *Error {
 			return err
 		}
 	}
+	if descriptor.kind == tokenKind && t.HasLevel(Level4) { // A token is in its tenant's history, but no part of its policy.
+		t.tenant = t.tenantsByID[t.writes[writeCount].tenantID]
+	}
 	t.addSummary(t.tenant, history.Summary{OperationType: operation.Type, Name: getResourceName(operation)})
 	switch {
 	case t.tenant == nil:
-	case descriptor.effect == effectNone:
+	case descriptor.effect == effectNone, descriptor.kind == tokenKind:
 		t.notifiedTenantIDs = append(t.notifiedTenantIDs, t.tenant.ID)
 	default:
 		t.writtenTenantIDs = append(t.writtenTenantIDs, t.tenant.ID)

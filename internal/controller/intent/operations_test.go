@@ -110,6 +110,8 @@ func TestFieldSetCoversEveryOperationField(t *testing.T) {
 			value.Set(reflect.New(field.Type.Elem()))
 		case reflect.Slice:
 			value.Set(reflect.MakeSlice(field.Type, 1, 1))
+		case reflect.Map:
+			value.Set(reflect.MakeMap(field.Type))
 		case reflect.Bool:
 			value.SetBool(true)
 		default:

@@ -74,7 +74,8 @@ func init() {
 		},
 		apitypes.OperationPortUpdate: {
 			level: Level1, effect: effectUpdate, execute: editPort(t.updatePort), validate: validatePortUpdate, estimateCost: countOwnItems,
-			role: tenant, required: resourceFields, optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldDNSName | fieldLimits | fieldUpdateFields,
+			role: tenant, required: resourceFields, optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldDNSName | fieldLimits | fieldUpdateFields |
+				fieldLabels,
 		},
 		apitypes.OperationPortMove:          describeEdit(t.movePort, resourceFields|fieldHost),
 		apitypes.OperationPortUnbind:        describeEdit(t.unbindPort, resourceFields),
@@ -143,7 +144,7 @@ func (t *transaction) createPort(operation *apitypes.Operation) *Error {
 		ID: t.allocateID(), Version: t.version, NetworkID: network.ID, HostID: hostID,
 		Name: input.Name, Groups: groups, Disabled: input.Disabled,
 	}
-	if err := t.assignLimits("port.limits", port, input.Limits); err != nil {
+	if err := cmp.Or(t.assignLimits("port.limits", port, input.Limits), assignLabels("port.labels", port, input.Labels)); err != nil {
 		return err
 	}
 	if err := t.assignDNSName("port.dns_name", port, &input.DNSName); err != nil {
@@ -240,7 +241,7 @@ func (t *transaction) updatePort(operation *apitypes.Operation, port *Port) *Err
 	if err != nil {
 		return err
 	}
-	if err := t.assignLimits("limits", port, limits); err != nil {
+	if err := cmp.Or(t.assignLimits("limits", port, limits), assignLabels("labels", port, operation.Labels)); err != nil {
 		return err
 	}
 	if err := t.assignDNSName("dns_name", port, operation.DNSName); err != nil {

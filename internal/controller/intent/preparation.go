@@ -67,6 +67,9 @@ func isLargeTransaction(actor Actor, operations []apitypes.Operation, countRules
 		if operation.A != "" {
 			count += extraWritesPerPeering
 		}
+		if operation.Type == apitypes.OperationTenantSuspend || operation.Type == apitypes.OperationTenantResume {
+			return true // It compiles every port of the tenant.
+		}
 		if operation.Type == apitypes.OperationNetworkDelete {
 			count += countRules(actor, operation.Tenant, operation.Name)
 		}

@@ -28,14 +28,14 @@ var tokenKind = &recordKind[Token]{
 	getTenantTable:      func(tenant *tenantIndex) *record.Table[Token] { return &tenant.tokens },
 	getSharedTable:      func(shared *sharedTables) *btree.Map[uint64, *Token] { return &shared.tokens },
 	getSharedNameTable:  func(shared *sharedTables) *btree.Map[string, *Token] { return &shared.tokensByName },
-	isConsistent:        func(_ *State, token *Token) bool { return token.TenantID != 0 || token.Role != apitypes.RoleTenant },
+	isConsistent:        func(_ *State, token *Token) bool { return token.TenantID != 0 || !apitypes.IsTenantRole(token.Role) },
 	updateSharedIndexes: (*State).replaceToken,
 }
 
 // tokenRoleLevels has the feature level that introduced each role of a token.
 var tokenRoleLevels = map[string]int{
 	apitypes.RoleAdministrator: Level1, apitypes.RoleReadOnly: Level1, apitypes.RoleTenant: Level1, apitypes.RoleJoin: Level1,
-	apitypes.RoleOrchestrator: Level4,
+	apitypes.RoleOrchestrator: Level4, apitypes.RoleTenantReadOnly: Level4,
 }
 
 func init() {
@@ -92,7 +92,7 @@ func validateTokenRole(token *apitypes.Token, featureLevel int) *Error {
 		return syntax.NewInvalidError("token.role", token.Role, "administrator, read-only, tenant or join")
 	case level == 0:
 		return syntax.NewInvalidError("token.role", token.Role, "one of "+strings.Join(slices.Sorted(maps.Keys(tokenRoleLevels)), ", "))
-	case (token.Role == apitypes.RoleTenant) != (token.Tenant != ""):
+	case apitypes.IsTenantRole(token.Role) != (token.Tenant != ""):
 		return syntax.NewInvalidError("token.tenant", token.Tenant, "a tenant name if and only if the role is tenant")
 	case token.Role != apitypes.RoleJoin && token.Host != "":
 		return syntax.NewInvalidError("token.host", token.Host, "no host unless the role is join")

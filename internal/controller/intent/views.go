@@ -24,18 +24,19 @@ func (s *State) formatTenant(tenant *tenantIndex) apitypes.Tenant {
 		ID: tenant.ID, Version: tenant.Version, Name: tenant.Name, Quota: s.getEffectiveQuota(tenant.Tenant),
 		NetworkCount: tenant.networks.Len(), PortCount: tenant.ports.Len(), RuleCount: tenant.rules.Len(),
 		TableBytes:   tenant.tableSize,
-		PeeringCount: tenant.initiatedPeeringCount, PublicIPCount: tenant.publicIPs.Len(),
+		PeeringCount: tenant.initiatedPeeringCount, PublicIPCount: tenant.publicIPs.Len(), Suspended: tenant.IsSuspended,
 	}
 }
 
 // formatTenantValue has the quota as it was set, and no counts.
 func formatTenantValue(_ nameResolver, _ Actor, tenant *Tenant) (string, any) {
 	return tenant.Name, struct {
-		Name    string         `json:"name"`
-		Quota   apitypes.Quota `json:"quota"`
-		ID      uint64         `json:"id"`
-		Version uint64         `json:"version"`
-	}{tenant.Name, tenant.Quota, tenant.ID, tenant.Version}
+		Name      string         `json:"name"`
+		Quota     apitypes.Quota `json:"quota"`
+		ID        uint64         `json:"id"`
+		Version   uint64         `json:"version"`
+		Suspended bool           `json:"suspended,omitzero"`
+	}{tenant.Name, tenant.Quota, tenant.ID, tenant.Version, tenant.IsSuspended}
 }
 
 func (s *State) formatNetwork(_ Actor, network *networkIndex) apitypes.Network {
@@ -60,7 +61,7 @@ func formatAddresses(addresses []netip.Addr) (texts []string) {
 
 func (s *State) formatPort(viewer Actor, port *Port) apitypes.Port {
 	result := formatPortRecord(s, viewer, port)
-	result.Outside = s.formatPortOutside(port)
+	result.Outside, result.TenantSuspended = s.formatPortOutside(port), s.networksByID[port.NetworkID].tenant.IsSuspended
 	return result
 }
 
@@ -70,6 +71,7 @@ func formatPortRecord(names nameResolver, viewer Actor, port *Port) apitypes.Por
 		MAC: net.HardwareAddr(port.MAC[:]).String(), IP: port.Addresses[0].String(),
 		AdditionalIPs: formatAddresses(port.Addresses[1:]), Groups: append([]string{}, port.Groups...), Disabled: port.Disabled,
 		DNSName: port.DNSName,
+		Labels:  formatLabels(port.Labels), Suspended: port.IsSuspended,
 	}
 	if port.Limits != (apitypes.PortLimits{}) {
 		result.Limits = new(port.Limits)

@@ -78,7 +78,7 @@ func EstimateTransaction(state *intent.State, actor intent.Actor, operations []c
 // GetOrigin returns the origin of the accounts that pay for the work of actor.
 func GetOrigin(actor intent.Actor) admission.Origin {
 	switch actor.Role {
-	case client.RoleTenant:
+	case client.RoleTenant, client.RoleTenantReadOnly:
 		return admission.OriginTenant
 	case client.RoleReadOnly:
 		return admission.OriginReadOnly

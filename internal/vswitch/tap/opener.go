@@ -11,10 +11,10 @@ import (
 
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 const (
-	namePrefix = "fp"
 	// A device's alias names its owner: "fabric-switch cluster C host H", or "fabric-switch host H" in format 1.
 	// The package's postrm script finds the devices by aliasPrefix.
 	aliasPrefix        = "fabric-switch "
@@ -23,15 +23,7 @@ const (
 	maxConcurrentDeletionCount = 16
 )
 
-// getDeviceName returns the name of a port's TAP device. A device name has room for ids below 2^52.
-func getDeviceName(portID uint64) string {
-	return namePrefix + strconv.FormatUint(portID, 16)
-}
-
-func parseDeviceName(name string) (portID uint64, ok bool) {
-	portID, err := strconv.ParseUint(strings.TrimPrefix(name, namePrefix), 16, 64)
-	return portID, err == nil && name == getDeviceName(portID)
-}
+func getDeviceName(portID uint64) string { return flowtable.FormatDeviceName(portID) }
 
 // HasDevices reports whether a switch has created a device in this network namespace. It is true if the devices cannot be listed.
 func HasDevices() bool {
@@ -150,7 +142,7 @@ func (o *opener) listOwnPorts(hostID uint64) (portIDs, orphanIDs []uint64, err e
 	host := strconv.FormatUint(hostID, 10)
 	for name, alias := range aliases {
 		isOwn := alias == o.getAlias(hostID) || alias == format1AliasPrefix+host || o.inherited[name] != nil
-		if portID, ok := parseDeviceName(name); ok && isOwn {
+		if portID, ok := flowtable.ParseDeviceName(name); ok && isOwn {
 			portIDs = append(portIDs, portID)
 		} else if ok && strings.HasPrefix(alias, o.getClusterAliasPrefix()) {
 			orphanIDs = append(orphanIDs, portID)

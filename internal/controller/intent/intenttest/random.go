@@ -93,6 +93,9 @@ func (g *Generator) generateOperation() apitypes.Operation {
 			Type: apitypes.OperationPortUpdate, Tenant: tenant, Name: port, Disabled: new(g.random.IntN(2) == 0),
 			AdditionalIPs: []string{fmt.Sprintf("10.%d.0.%d", g.random.IntN(8), 2+g.random.IntN(5))},
 		}},
+		{2, apitypes.Operation{Type: apitypes.OperationPortUpdate, Tenant: tenant, Name: port, Labels: map[string]string{rule: network, "host": host}}},
+		{2, apitypes.Operation{Type: g.chooseValue(apitypes.OperationPortSuspend, apitypes.OperationPortResume), Tenant: tenant, Name: port}},
+		{1, apitypes.Operation{Type: g.chooseValue(apitypes.OperationTenantSuspend, apitypes.OperationTenantResume), Tenant: tenant}},
 		{8, apitypes.Operation{Type: apitypes.OperationRulePut, Tenant: tenant, Rule: &apitypes.Rule{
 			Name: rule, Network: network, Direction: apitypes.DirectionIngress, Priority: 1 + g.random.IntN(2),
 			Action: g.chooseValue(apitypes.ActionAllow, apitypes.ActionDeny), RemoteGroup: groups[0],

@@ -11,7 +11,7 @@ import (
 type Actor struct {
 	TokenID    uint64 // For apitypes.RoleHost, the host's id. Both come from one counter.
 	Name, Role string
-	TenantID   uint64 // Set for apitypes.RoleTenant.
+	TenantID   uint64 // Set if IsTenant.
 	TenantName string
 }
 
@@ -19,7 +19,7 @@ type Actor struct {
 var SystemActor = Actor{Name: "system", Role: apitypes.RoleAdministrator}
 
 // IsTenant reports whether the token of a belongs to a tenant.
-func (a Actor) IsTenant() bool { return a.Role == apitypes.RoleTenant }
+func (a Actor) IsTenant() bool { return apitypes.IsTenantRole(a.Role) }
 
 // IsHost reports whether a host has signed the request.
 func (a Actor) IsHost() bool { return a.Role == apitypes.RoleHost }

@@ -41,8 +41,11 @@ type Port struct {
 	Outside flowtable.OutsideAccess
 	// VirtualPublicAddresses holds those of the virtual IPs that have the port as a candidate.
 	VirtualPublicAddresses []netip.Addr
-	// DNSName is empty below feature level 4.
-	DNSName string
+
+	// Zero below feature level 4.
+	DNSName     string
+	Labels      []string // Each is "key=value", in the order of the keys.
+	IsSuspended bool     // The suspension of the tenant is not recorded in its ports.
 }
 
 // listEarlierHostIDs returns EarlierHostIDs without its zeros.
@@ -132,6 +135,7 @@ func encodePort(p *Port, buffers *MessageBuffers) *storedpb.Port {
 		HostId: p.HostID, MigrationHostId: p.MigrationHostID, PreviousHostId: p.PreviousHostID,
 		EarlierHostIds: p.listEarlierHostIDs(), MoveCount: p.MoveCount, GrantedHostIds: p.GrantedHostIDs, IsMigrationOffered: p.IsMigrationOffered,
 		Addresses: addresses, Groups: p.Groups, Mac: p.MAC[:], Disabled: p.Disabled, DnsName: p.DNSName,
+		Labels: p.Labels, IsSuspended: p.IsSuspended,
 		MaxBitsPerSecond: p.Limits.BitsPerSecond, MaxPacketsPerSecond: p.Limits.PacketsPerSecond,
 		MaxNewConnectionsPerSecond: p.Limits.NewConnectionsPerSecond, MaxConcurrentConnections: p.Limits.ConcurrentConnections,
 	}
@@ -148,6 +152,7 @@ func (p *Port) overwrite(m *storedpb.Port) *Port {
 		GrantedHostIDs: m.GrantedHostIds, IsMigrationOffered: m.IsMigrationOffered,
 		Addresses: collection.MapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled, Outside: decodeOutsideAccess(m),
 		VirtualPublicAddresses: collection.MapSlice(m.VirtualPublicAddresses, decodeAddress), DNSName: m.DnsName,
+		Labels: m.Labels, IsSuspended: m.IsSuspended,
 		Limits: apitypes.PortLimits{
 			BitsPerSecond: m.MaxBitsPerSecond, PacketsPerSecond: m.MaxPacketsPerSecond,
 			NewConnectionsPerSecond: m.MaxNewConnectionsPerSecond, ConcurrentConnections: m.MaxConcurrentConnections,

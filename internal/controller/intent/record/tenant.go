@@ -18,6 +18,7 @@ type Tenant struct {
 
 	CreatedVersion  uint64 // 0 if the tenant was created at feature level 1.
 	NotifiedVersion uint64 // The last version at feature level 2 with its tenant_check, or with another tenant's change of its peerings.
+	IsSuspended     bool   // False below feature level 4.
 }
 
 // OwnsNetworkName reports whether qualifiedName, which is "tenant/network", starts with the name of t.
@@ -39,7 +40,7 @@ func encodeTenant(t *Tenant, buffers *MessageBuffers) *storedpb.Tenant {
 		Id: t.ID, Version: t.Version, Name: t.Name, CreatedVersion: t.CreatedVersion, NotifiedVersion: t.NotifiedVersion,
 		MaxNetworks: uint32(t.Quota.MaxNetworks), MaxPorts: uint32(t.Quota.MaxPorts), MaxRules: uint32(t.Quota.MaxRules),
 		MaxPeerings: uint32(t.Quota.MaxPeerings), ChangesPerSecond: uint32(t.Quota.ChangesPerSecond),
-		MaxTableBytes: uint32(t.Quota.MaxTableBytes),
+		MaxTableBytes: uint32(t.Quota.MaxTableBytes), IsSuspended: t.IsSuspended,
 	}
 	if t.Quota != (apitypes.Quota{}) { // Every change writes its tenant, and reflection would be most of that.
 		buffers.tenant.Limits = encodeLaterLimits(&t.Quota)
@@ -49,7 +50,7 @@ func encodeTenant(t *Tenant, buffers *MessageBuffers) *storedpb.Tenant {
 
 func decodeTenant(m *storedpb.Tenant) *Tenant {
 	tenant := &Tenant{
-		ID: m.Id, Version: m.Version, Name: m.Name, CreatedVersion: m.CreatedVersion, NotifiedVersion: m.NotifiedVersion,
+		ID: m.Id, Version: m.Version, Name: m.Name, CreatedVersion: m.CreatedVersion, NotifiedVersion: m.NotifiedVersion, IsSuspended: m.IsSuspended,
 		Quota: apitypes.Quota{
 			MaxNetworks: int(m.MaxNetworks), MaxPorts: int(m.MaxPorts), MaxRules: int(m.MaxRules),
 			MaxPeerings: int(m.MaxPeerings), ChangesPerSecond: int(m.ChangesPerSecond), MaxTableBytes: int(m.MaxTableBytes),

@@ -417,6 +417,7 @@ type Tenant struct {
 	MaxTableBytes    uint32                 `protobuf:"varint,11,opt,name=max_table_bytes,json=maxTableBytes,proto3" json:"max_table_bytes,omitempty"`
 	// From feature level 4: each further field of the quota that is not 0.
 	Limits        []*QuotaLimit `protobuf:"bytes,12,rep,name=limits,proto3" json:"limits,omitempty"`
+	IsSuspended   bool          `protobuf:"varint,30,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +534,13 @@ func (x *Tenant) GetLimits() []*QuotaLimit {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Tenant) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
 }
 
 type QuotaLimit struct {
@@ -723,6 +731,8 @@ type Port struct {
 	FirstSharedPort        uint32   `protobuf:"varint,20,opt,name=first_shared_port,json=firstSharedPort,proto3" json:"first_shared_port,omitempty"`
 	VirtualPublicAddresses [][]byte `protobuf:"bytes,21,rep,name=virtual_public_addresses,json=virtualPublicAddresses,proto3" json:"virtual_public_addresses,omitempty"`
 	DnsName                string   `protobuf:"bytes,25,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
+	Labels                 []string `protobuf:"bytes,30,rep,name=labels,proto3" json:"labels,omitempty"`
+	IsSuspended            bool     `protobuf:"varint,31,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -923,6 +933,20 @@ func (x *Port) GetDnsName() string {
 		return x.DnsName
 	}
 	return ""
+}
+
+func (x *Port) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Port) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
 }
 
 type Rule struct {
@@ -1963,7 +1987,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
 	"is_gateway\x18\f \x01(\bR\tisGateway\x12\x1f\n" +
 	"\vis_draining\x18( \x01(\bR\n" +
-	"isDraining\"\xa3\x03\n" +
+	"isDraining\"\xc6\x03\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1977,7 +2001,8 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x10notified_version\x18\n" +
 	" \x01(\x04R\x0fnotifiedVersion\x12&\n" +
 	"\x0fmax_table_bytes\x18\v \x01(\rR\rmaxTableBytes\x121\n" +
-	"\x06limits\x18\f \x03(\v2\x19.fabric.stored.QuotaLimitR\x06limits\"6\n" +
+	"\x06limits\x18\f \x03(\v2\x19.fabric.stored.QuotaLimitR\x06limits\x12!\n" +
+	"\fis_suspended\x18\x1e \x01(\bR\visSuspended\"6\n" +
 	"\n" +
 	"QuotaLimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -1994,7 +2019,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
 	"dns_domain\x18\b \x01(\tR\tdnsDomain\x12(\n" +
 	"\rdefault_route\x18\t \x01(\bH\x00R\fdefaultRoute\x88\x01\x01B\x10\n" +
-	"\x0e_default_route\"\x8e\a\n" +
+	"\x0e_default_route\"\xc9\a\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -2022,7 +2047,9 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x0epublic_address\x18\x13 \x01(\fR\rpublicAddress\x12*\n" +
 	"\x11first_shared_port\x18\x14 \x01(\rR\x0ffirstSharedPort\x128\n" +
 	"\x18virtual_public_addresses\x18\x15 \x03(\fR\x16virtualPublicAddresses\x12\x19\n" +
-	"\bdns_name\x18\x19 \x01(\tR\adnsName\"\xf0\x04\n" +
+	"\bdns_name\x18\x19 \x01(\tR\adnsName\x12\x16\n" +
+	"\x06labels\x18\x1e \x03(\tR\x06labels\x12!\n" +
+	"\fis_suspended\x18\x1f \x01(\bR\visSuspended\"\xf0\x04\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

@@ -119,6 +119,7 @@ func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, r
 		hidePeerPort(trace.Source)
 		hidePeerPort(trace.Destination)
 	}
+	c.explainSuspension(actor, &trace, desired.Source, desired.Destination)
 	return trace, nil
 }
 

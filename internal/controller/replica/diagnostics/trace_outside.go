@@ -129,6 +129,7 @@ func (c *Client) traceInbound(ctx context.Context, actor intent.Actor, tenant st
 		trace.Desired = c.describeDecision(actor, trace.Desired.Version, protocol.NewDecision(&desired))
 		trace.Destination = c.traceInstalled(ctx, actor, port.HostID, flow)
 		c.completeOutsideTrace(ctx, actor, &path, &trace)
+		c.explainSuspension(actor, &trace, flowtable.Endpoint{NetworkID: port.NetworkID, ID: port.ID})
 	}
 	return trace, nil
 }

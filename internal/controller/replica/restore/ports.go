@@ -142,7 +142,7 @@ func getPortChange(state *intent.State, restored *intent.Port, installed flowtab
 		return client.PortChangeMoved
 	case restored.MAC != installed.MAC, slices.ContainsFunc(installed.Addresses, isLost):
 		return client.PortChangeReaddressed
-	case restored.Disabled:
+	case state.IsPortBlocked(restored):
 		return client.PortChangeDisabled
 	case host.Fenced:
 		return client.PortChangeFenced

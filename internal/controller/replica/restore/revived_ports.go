@@ -43,7 +43,7 @@ func (r *Reporter) listRevivedPorts(machines []namedMachine, tables []hostTables
 // listRevivals compares restored, which may be nil, with the table that is installed on tableHostID.
 func (t *hostTables) listRevivals(state *intent.State, restored *intent.Port, tableHostID uint64) (ports []client.RevivedPort) {
 	restore, _ := state.GetLastRestore()
-	if restored == nil || restored.Disabled || t.origin == intent.OriginBackup && t.hasMissedVersion(state, restore.BackupVersion) {
+	if restored == nil || state.IsPortBlocked(restored) || t.origin == intent.OriginBackup && t.hasMissedVersion(state, restore.BackupVersion) {
 		return nil
 	}
 	addChange := func(change, hostName string, recordVersion uint64) {

@@ -34,7 +34,7 @@ type EnforcementQuery struct {
 }
 
 // isFromTenant reports whether one pending host suffices for the answer, which must not name any.
-func (q EnforcementQuery) isFromTenant() bool { return q.Actor.Role == client.RoleTenant }
+func (q EnforcementQuery) isFromTenant() bool { return q.Actor.IsTenant() }
 
 // A QueryMeter is called without a lock, so it may delay its query.
 type QueryMeter interface {
