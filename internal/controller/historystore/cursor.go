@@ -12,6 +12,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/controller/pebbleguard"
 )
 
 // A cursor reads one consistent view of a database. After an error it returns zero values.
@@ -50,7 +51,7 @@ func (c *cursor) findValue(key []byte) []byte {
 
 func (c *cursor) decodeValue(value []byte, message interface{ UnmarshalVT([]byte) error }) {
 	if err := message.UnmarshalVT(value); err != nil {
-		c.setError(fmt.Errorf("%w: %w", errInconsistent, err))
+		c.setError(fmt.Errorf("%w: %w", pebbleguard.ErrInconsistent, err))
 	}
 }
 
@@ -105,7 +106,7 @@ func (c *cursor) iterateTenantFragments(tenantID, after, before uint64, isDescen
 		yieldFragment := func(version, owner uint64) bool {
 			fragment := new(storedpb.StoredFragment)
 			if c.decodeValue(c.findValue(newKey(prefixFragment, version, owner)), fragment); isMarker(fragment) {
-				c.setError(fmt.Errorf("%w: version %d lacks the fragment of owner %d", errInconsistent, version, owner))
+				c.setError(fmt.Errorf("%w: version %d lacks the fragment of owner %d", pebbleguard.ErrInconsistent, version, owner))
 			}
 			return c.err == nil && yield(fragment)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/controller/pebbleguard"
 )
 
 // These are times without a page.
@@ -50,7 +51,7 @@ func (f *follower) fetchNextPage(ctx context.Context, capture Capture) (isFinish
 		f.fetch = fetchState{}
 		return true, nil
 	case peer != f.fetch.peer && d.last.LastVersion < d.bounds.WindowStart: // The former peer's markers for its earlier pages are missing.
-		return false, fmt.Errorf("%w: replica %q stopped sending its archive", errInconsistent, f.fetch.peer)
+		return false, fmt.Errorf("%w: replica %q stopped sending its archive", pebbleguard.ErrInconsistent, f.fetch.peer)
 	}
 	if err := f.appendPage(capture, page); err != nil {
 		return false, err

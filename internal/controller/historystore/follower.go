@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/controller/pebbleguard"
 )
 
 const (
@@ -17,8 +18,7 @@ const (
 	writeInterval = 250 * time.Millisecond
 	// maxPageSize bounds a write or a response, unless it has a single version.
 	maxPageSize = 2 << 20
-	// The history leaves minFreeSize of its file system to the log, and each tier takes at most 1/diskShareDivisor of what it could.
-	minFreeSize      = 64 << 20
+	// The history leaves pebbleguard.MinFreeSize of its file system to the log, and each tier takes at most 1/diskShareDivisor of what it could.
 	diskShareDivisor = 4
 )
 
@@ -45,7 +45,7 @@ func (f *follower) followState(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case err := <-f.database.failures:
+		case err := <-f.database.guard.Failures:
 			return err
 		case <-f.wakeups:
 		case <-ticks.C:
@@ -71,7 +71,7 @@ func (f *follower) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if usage.AvailBytes < minFreeSize {
+	if usage.AvailBytes < pebbleguard.MinFreeSize {
 		f.publishProgress(capture, errDiskFull)
 		return nil
 	}
@@ -109,9 +109,9 @@ func (f *follower) verifyDatabase(capture Capture) error {
 	}
 	switch version := d.last.LastVersion; {
 	case version < d.bounds.WindowStart:
-		return fmt.Errorf("%w: it ends at version %d, inside its archive", errInconsistent, version)
+		return fmt.Errorf("%w: it ends at version %d, inside its archive", pebbleguard.ErrInconsistent, version)
 	case version != 0 && (hashes.IsExpired(version) || uint64(hashes.GetHash(version)) != d.last.Hash):
-		return fmt.Errorf("%w: the state does not confirm the hash of its last version, %d", errInconsistent, version)
+		return fmt.Errorf("%w: the state does not confirm the hash of its last version, %d", pebbleguard.ErrInconsistent, version)
 	}
 	f.generation, f.fetch = capture.Generation, fetchState{}
 	f.publishProgress(capture, nil)
@@ -120,7 +120,7 @@ func (f *follower) verifyDatabase(capture Capture) error {
 
 func (f *follower) publishProgress(capture Capture, err error) {
 	d := f.database
-	if d.isAbandoned() { // Its successor may have started.
+	if d.guard.IsAbandoned() { // Its successor may have started.
 		return
 	}
 	f.publishStatus(status{

@@ -7,6 +7,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/controller/pebbleguard"
 )
 
 // ErrUnavailable means that this replica cannot read a part of the history now. Another one may.
@@ -85,8 +86,8 @@ func (r *Reader) Close() error {
 	if r.database != nil {
 		r.close()
 		r.database.closeMutex.RUnlock()
-		if isDamage(r.err) {
-			r.database.reportFailure(r.err)
+		if pebbleguard.IsDamage(r.err) {
+			r.database.guard.ReportFailure(r.err)
 		}
 	}
 	if r.err == nil || errors.Is(r.err, errNotRequired) {

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,16 +14,10 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent/hashchain"
 	"norvale.example/fabric/internal/controller/intent/history"
+	"norvale.example/fabric/internal/controller/pebbleguard"
 )
 
-const (
-	// A failed database is opened again after minRetryInterval, which doubles with each further failure in a row.
-	minRetryInterval = 100 * time.Millisecond
-	maxRetryInterval = 5 * time.Minute
-	// closeTimeout keeps a hung disk or a long compaction from delaying the end of the process.
-	closeTimeout = 2 * time.Second
-	cacheSize    = 32 << 20 // It includes the memory tables.
-)
+const cacheSize = 32 << 20 // It includes the memory tables.
 
 // A Capture is what a Store needs of the state at one version.
 type Capture struct {
@@ -113,59 +105,28 @@ func (s *Store) Run(ctx context.Context) {
 	cache := pebble.NewCache(cacheSize)
 	defer cache.Unref()
 	defer s.publishStatus(status{err: errors.New("the replica is stopping")})
-	for retryInterval := minRetryInterval; ; retryInterval = min(2*retryInterval, maxRetryInterval) {
-		startTime := time.Now()
+	pebbleguard.Repeat(ctx, func() {
 		err := s.runDatabase(ctx, cache)
 		if ctx.Err() != nil {
 			return
 		}
 		s.publishStatus(status{err: err})
-		if isDamage(err) {
+		if pebbleguard.IsDamage(err) {
 			s.config.Logger.Warn("deleting the stored history to fetch it again", "directory", s.config.Directory, "error", err)
 			err = s.config.FileSystem.RemoveAll(s.config.Directory)
 		}
 		if err != nil {
 			s.config.Logger.Error("cannot store the history", "directory", s.config.Directory, "error", err)
 		}
-		if time.Since(startTime) > maxRetryInterval {
-			retryInterval = minRetryInterval
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(retryInterval):
-		}
-	}
+	})
 }
 
 // runDatabase opens the directory and follows the state until ctx ends or an error occurs.
 func (s *Store) runDatabase(ctx context.Context, cache *pebble.Cache) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	f := &follower{Store: s, database: newDatabase(), cache: cache}
-	result := make(chan error, 1)
-	go func() { // Pebble may block this goroutine for good, and panics if it cannot create a log file.
-		defer func() {
-			if cause := recover(); cause != nil {
-				f.database.reportFailure(fmt.Errorf("pebble: %v", cause))
-				f.database.abandon()
-			}
-		}()
+	return f.database.guard.Run(ctx, func(ctx context.Context) error {
 		err := f.followState(ctx)
 		f.database.close()
-		result <- err
-	}()
-	stopTimer := context.AfterFunc(ctx, func() { time.AfterFunc(closeTimeout, f.database.abandon) })
-	defer stopTimer()
-	select {
-	case err := <-result:
 		return err
-	case <-f.database.abandoned:
-		select {
-		case err := <-f.database.failures:
-			return err
-		default: // The follower has taken the cause.
-			return errors.New("pebble has met a fatal error")
-		}
-	}
+	})
 }
