@@ -1,10 +1,8 @@
 package enforcement
 
 import (
-	sync "sync"
+	"sync"
 	"sync/atomic"
-
-	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 const versionShardCount = 16
@@ -16,16 +14,16 @@ type versionBuffer struct {
 }
 
 type versionShard struct {
-	mutex    sync.Mutex
-	versions map[uint64]uint64 // By host id.
-	_        [48]byte          // Fills a cache line.
+	mutex             sync.Mutex
+	hostIDs, versions []uint64 // A host can occur repeatedly.
+	_                 [8]byte  // Fills a cache line.
 }
 
 func (b *versionBuffer) addVersion(hostID, version uint64) {
 	shard := &b.shards[hostID%versionShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	collection.SetMapValue(&shard.versions, hostID, max(version, shard.versions[hostID]))
+	shard.hostIDs, shard.versions = append(shard.hostIDs, hostID), append(shard.versions, version)
 	if !b.hasData.Load() {
 		b.hasData.Store(true)
 	}
@@ -37,11 +35,8 @@ func (b *versionBuffer) moveVersions(report *Report) {
 	for index := range b.shards {
 		shard := &b.shards[index]
 		shard.mutex.Lock()
-		versions := shard.versions
-		shard.versions = nil
+		report.HostIds, report.Versions = append(report.HostIds, shard.hostIDs...), append(report.Versions, shard.versions...)
+		shard.hostIDs, shard.versions = shard.hostIDs[:0], shard.versions[:0]
 		shard.mutex.Unlock()
-		for hostID, version := range versions {
-			report.addVersion(hostID, version)
-		}
 	}
 }

@@ -12,8 +12,12 @@ import (
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-// maxRetainedBufferSize is the largest buffer that is reused for another delta.
-const maxRetainedBufferSize = 64 << 10
+const (
+	// maxRetainedBufferSize is the largest buffer that is reused for another delta.
+	maxRetainedBufferSize = 64 << 10
+	// maxLoopDeltaCount bounds the deltas that a shard's loop sends between two batches of acknowledgments.
+	maxLoopDeltaCount = 64
+)
 
 // errIncompatible means that the switch and the replica cannot use each other's messages.
 var errIncompatible = errors.New("incompatible switch")
@@ -44,16 +48,29 @@ func (d *shard) runSender(ctx context.Context) {
 			return
 		case <-d.scheduler.signal:
 		}
-		for {
-			d.mutex.Lock()
-			outgoing := d.takeNextDelta(time.Now())
-			d.mutex.Unlock()
-			if outgoing == nil {
-				break
-			}
-			d.reconciler.sendDelta(outgoing)
+		for d.sendNextDelta() {
 		}
 	}
+}
+
+// fillWindows follows each batch of acknowledgments. It leaves a long backlog to the sender, so that the loop reads again soon.
+func (d *shard) fillWindows() {
+	for range maxLoopDeltaCount {
+		if !d.sendNextDelta() {
+			return
+		}
+	}
+	d.scheduler.signalSender()
+}
+
+func (d *shard) sendNextDelta() (isSent bool) {
+	d.mutex.Lock()
+	outgoing := d.takeNextDelta(time.Now())
+	d.mutex.Unlock()
+	if outgoing != nil {
+		d.reconciler.sendDelta(outgoing)
+	}
+	return outgoing != nil
 }
 
 // sendDelta releases outgoing. A large delta gets a goroutine, so that the encoding of its segments delays no other.
@@ -88,19 +105,13 @@ func (d *shard) takeNextDelta(now time.Time) *outgoingDelta {
 	return outgoing
 }
 
+// handleAcknowledgment frees a slot, which the caller must have filled.
 func (d *shard) handleAcknowledgment(s *session, acknowledgment *protocol.Acknowledgment) error {
 	d.reconciler.metrics.acknowledgments.Inc()
 	now := time.Now()
 	d.mutex.Lock()
-	err := d.recordAcknowledgment(s, acknowledgment, now)
-	// Filling the freed slot from this goroutine saves waking the sender.
-	outgoing := d.takeNextDelta(now)
-	d.scheduler.wakeSender(now)
-	d.mutex.Unlock()
-	if outgoing != nil {
-		d.reconciler.sendDelta(outgoing)
-	}
-	return err
+	defer d.mutex.Unlock()
+	return d.recordAcknowledgment(s, acknowledgment, now)
 }
 
 func (d *shard) recordAcknowledgment(s *session, acknowledgment *protocol.Acknowledgment, now time.Time) error {

@@ -34,6 +34,7 @@ import (
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/resync"
 	"norvale.example/fabric/internal/controller/updatelog"
+	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -167,11 +168,15 @@ func (r *Reconciler) Serve(ctx context.Context, listener net.Listener) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, d := range r.shards {
+		defer d.loop.Close()
 		group.Go(func() { d.runSender(ctx) })
 		group.Go(func() { d.runTimers(ctx) })
 	}
 	group.Go(func() { r.runMaintenance(ctx) })
 	group.Go(func() { r.runProcessChecks(ctx) })
+	admissionLoop := tcp.NewLoop(func() {})
+	defer admissionLoop.Close()
+	listener = admissionLoop.WrapListener(listener)
 	r.acceptConnections(ctx, listener)
 }
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/wire/framing"
 	"norvale.example/fabric/internal/wire/pki"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -38,6 +39,7 @@ type session struct {
 	socket                  *queuedConnection
 	connection              *tls.Conn
 	reader                  *framing.Reader
+	loopErr                 error // Why receiveAcknowledgments has ended the stream.
 	host                    pki.Identity
 	tunnelAddress           netip.AddrPort // The connection's source IP and the port in the Hello.
 	featureLevel            uint32
@@ -92,15 +94,43 @@ func (s *session) serve(hello *protocol.Hello) error {
 	if err := s.synchronize(hello); err != nil {
 		return err
 	}
-	for buffer := new(messageBuffer); ; {
-		err := s.receiveIntoBuffer(buffer)
+	// The shard's loop takes the acknowledgments. Other messages can block or be large, so this goroutine takes those.
+	for socket := s.socket.Conn.(tcp.ServedConn); ; {
+		if socket.ServeReads(s.shard.loop, s.receiveAcknowledgments); s.loopErr != nil {
+			return s.loopErr
+		}
+		message, err := s.receiveMessage()
 		if err == nil {
-			err = s.handleMessage(&buffer.message)
+			err = s.handleMessage(message)
 		}
 		if err != nil {
 			return err
 		}
+		s.shard.scheduler.signalSender()
 	}
+}
+
+// receiveAcknowledgments is the session's tcp.ReadHandler.
+func (s *session) receiveAcknowledgments() (isContinued bool) {
+	buffer := messageBuffers.Get().(*messageBuffer)
+	defer messageBuffers.Put(buffer)
+	for s.loopErr == nil {
+		frame, err := s.reader.ReadFrame()
+		if errors.Is(err, tcp.ErrWouldBlock) {
+			return true
+		}
+		if err == nil && !isSmallAcknowledgment(frame) {
+			s.reader.UnreadFrame(frame)
+			return false
+		}
+		if s.loopErr = err; err == nil {
+			s.reconciler.metrics.receivedMessages.Inc()
+			if s.loopErr = buffer.decodeFrame(frame); s.loopErr == nil {
+				s.loopErr = s.handleMessage(&buffer.message)
+			}
+		}
+	}
+	return false
 }
 
 func (s *session) handleMessage(message *protocol.SwitchMessage) error {
@@ -149,27 +179,30 @@ type messageBuffer struct {
 	acknowledgment protocol.Acknowledgment
 }
 
+var messageBuffers = sync.Pool{New: func() any { return new(messageBuffer) }}
+
+// isSmallAcknowledgment takes an encoded SwitchMessage.
+func isSmallAcknowledgment(frame []byte) bool {
+	number, _, _ := protowire.ConsumeTag(frame)
+	return number == acknowledgmentFieldNumber && len(frame) <= maxUnbatchedSize
+}
+
 func (b *messageBuffer) decodeFrame(frame []byte) error {
-	b.message.Reset()
-	if number, _, _ := protowire.ConsumeTag(frame); number == acknowledgmentFieldNumber {
-		b.acknowledgment.Reset()
+	b.acknowledgment, b.message = protocol.Acknowledgment{}, protocol.SwitchMessage{}
+	if isSmallAcknowledgment(frame) {
 		b.message.Acknowledgment = &b.acknowledgment
 	}
 	return b.message.UnmarshalVT(frame)
 }
 
 func (s *session) receiveMessage() (*protocol.SwitchMessage, error) {
-	buffer := new(messageBuffer)
-	return &buffer.message, s.receiveIntoBuffer(buffer)
-}
-
-func (s *session) receiveIntoBuffer(buffer *messageBuffer) error {
+	message := new(protocol.SwitchMessage)
 	frame, err := s.reader.ReadFrame()
 	if err != nil {
-		return err
+		return message, err
 	}
 	s.reconciler.metrics.receivedMessages.Inc()
-	return buffer.decodeFrame(frame)
+	return message, message.UnmarshalVT(frame)
 }
 
 // send writes a message without blocking. It is safe for concurrent use. An error ends the session.

@@ -10,6 +10,7 @@ import (
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/updatelog"
+	"norvale.example/fabric/internal/platform/tcp"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 // A shard holds the sessions of a part of the hosts, with their own lock, scheduler and timers.
 type shard struct {
 	reconciler *Reconciler
+	loop       *tcp.Loop // It reads the acknowledgments.
 
 	mutex       sync.Mutex // Also guards the mutable fields of the shard's sessions.
 	version     uint64     // Of the last published change, or of a later target.
@@ -55,6 +57,7 @@ func newShard(r *Reconciler) *shard {
 		changedSwitches: map[*session]struct{}{},
 		scheduler:       newScheduler(),
 	}
+	d.loop = tcp.NewLoop(d.fillWindows)
 	d.cursors = updatelog.NewRegistry(func(s *session, class deltaClass) { d.scheduler.requestDelta(s, class, d.changeTime) })
 	return d
 }

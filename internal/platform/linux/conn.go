@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -52,10 +53,15 @@ func (t *transfer) takeResult(err error) (int, error) {
 	}
 }
 
-// A Socket is a *net.TCPConn or a connected *net.UDPConn.
+// A Socket is a connected net.Conn without its Read and Write, such as a *net.TCPConn or a *net.UDPConn.
 type Socket interface {
-	net.Conn
 	syscall.Conn
+	io.Closer
+	LocalAddr() net.Addr
+	RemoteAddr() net.Addr
+	SetDeadline(time.Time) error
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
 }
 
 // A Conn is a Socket with raw reads and writes. Deadlines and Close keep their meaning. At most one read and one write may be in

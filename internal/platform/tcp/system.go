@@ -47,9 +47,8 @@ func Wrap(connection net.Conn) (Conn, error) {
 	case Conn:
 		return connection, nil
 	case *net.TCPConn:
-		raw, err := connection.SyscallConn()
-		wrapped := &socket{tcp: connection, raw: raw}
-		if err := errors.Join(err, wrapped.Initialize(connection)); err != nil {
+		wrapped := new(socket)
+		if err := wrapped.initialize(connection); err != nil {
 			return nil, errors.Join(err, connection.Close())
 		}
 		return wrapped, nil
@@ -60,7 +59,6 @@ func Wrap(connection net.Conn) (Conn, error) {
 
 type socket struct {
 	linux.Conn
-	tcp *net.TCPConn
 	raw syscall.RawConn
 	// writeMutex serializes the writes, of which a read of the TLS layer can cause one for an alert.
 	writeMutex sync.Mutex
@@ -68,6 +66,11 @@ type socket struct {
 	segmentSize int
 	// segmentOffset is the number of bytes written since the last MSG_EOR. The write lock of raw guards it.
 	segmentOffset int
+}
+
+func (s *socket) initialize(base linux.Socket) (err error) {
+	s.raw, err = base.SyscallConn()
+	return errors.Join(err, s.Initialize(base))
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -118,7 +121,12 @@ func (s *socket) GetInfo() (*unix.TCPInfo, error) { return linux.GetTCPInfo(s.ra
 
 func (s *socket) SetUserTimeout(timeout time.Duration) error { return setUserTimeout(s.raw, timeout) }
 
-func (s *socket) Reset() error { return errors.Join(s.tcp.SetLinger(0), s.Close()) }
+func (s *socket) Reset() (err error) {
+	controlErr := s.raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
+	return errors.Join(controlErr, os.NewSyscallError("setsockopt", err), s.Close())
+}
 
 func setUserTimeout(raw syscall.RawConn, timeout time.Duration) error {
 	return setOption(raw, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))

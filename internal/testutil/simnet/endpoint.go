@@ -25,7 +25,7 @@ const (
 	defaultSegmentSize = 64 << 10
 )
 
-// An endpoint is one end of a connection. It implements tcp.Conn.
+// An endpoint is one end of a connection. It implements tcp.ServedConn.
 type endpoint struct {
 	network       *Network
 	peer          *endpoint
@@ -34,12 +34,12 @@ type endpoint struct {
 	// changed is shared with peer. Its lock guards the following fields of both, and precedes network.mutex.
 	changed *sync.Cond
 
-	isClosed, hasReceivedFIN    bool
-	failure                     error // The reset or timeout that ended the connection.
-	received                    bytes.Buffer
-	readDeadline, writeDeadline deadline
-	segmentSize                 int
-	userTimeout                 time.Duration
+	isClosed, isServed, hasReceivedFIN bool
+	failure                            error // The reset or timeout that ended the connection.
+	received                           bytes.Buffer
+	readDeadline, writeDeadline        deadline
+	segmentSize                        int
+	userTimeout                        time.Duration
 	sender
 }
 
@@ -85,8 +85,32 @@ func (e *endpoint) Read(buffer []byte) (int, error) {
 			return 0, io.EOF
 		case e.failure != nil:
 			return 0, newError("read", e.remote, e.failure)
+		case e.isServed:
+			return 0, tcp.ErrWouldBlock
 		}
 	}
+}
+
+// ServeReads calls handle on the caller's goroutine.
+func (e *endpoint) ServeReads(loop *tcp.Loop, handle tcp.ReadHandler) {
+	e.update(func() { e.isServed = true })
+	defer e.update(func() { e.isServed = false })
+	for isContinued := true; isContinued; isContinued = isContinued && e.waitForBytes() {
+		isContinued = handle()
+		loop.FinishBatch()
+	}
+}
+
+// waitForBytes returns false if the connection ends or the read deadline expires.
+func (e *endpoint) waitForBytes() bool {
+	e.changed.L.Lock()
+	defer e.changed.L.Unlock()
+	for ; !e.isClosed && !e.readDeadline.hasExpired() && !e.hasReceivedFIN && e.failure == nil; e.changed.Wait() {
+		if e.received.Len() > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *endpoint) Write(data []byte) (writtenCount int, _ error) {

@@ -98,6 +98,9 @@ func (r *Reader) ReadFrame() ([]byte, error) {
 	}
 }
 
+// UnreadFrame makes the next ReadFrame repeat payload, which must be the result of the previous one.
+func (r *Reader) UnreadFrame(payload []byte) { r.start -= HeaderSize + len(payload) }
+
 // getFrameSize returns the size of the next frame, or HeaderSize while its header is incomplete.
 func (r *Reader) getFrameSize() int {
 	if r.end-r.start < HeaderSize {
