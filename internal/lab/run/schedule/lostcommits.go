@@ -58,7 +58,7 @@ func (r *run) isElectionBlockedByLostCommit() bool {
 	for _, member := range r.listMembers() {
 		statuses, isDamaged = append(statuses, r.readOwnStatus(member)), append(isDamaged, member.isDamaged)
 		err := r.callWithTimeout(requestTimeout, func(ctx context.Context) error {
-			_, err := member.Client.ListTenants(ctx)
+			_, err := r.ledger.commitOperations(ctx, member, r.ledger.buildMarker("", 1)...)
 			return err
 		})
 		isDisputed = append(isDisputed, oracle.IsDisputeRefusal(err))
