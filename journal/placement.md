@@ -70,7 +70,7 @@ other 16 were saturated, with 0.0% steal and no violation. Each build ran once, 
 | Follower cut off | 37 to 66, presumably because it had no switch | 304 to 339 |
 | Above 450 | 29 of 40 | **6 of 40** |
 
-**The target of 450 ms in 40 of 40 faults is still missed,** only when the leader is cut off. Why that takes longer than its pause is not known. The 53,218 resyncs are 1,330 for each fault,
+**The target of 450 ms in 40 of 40 faults is still missed,** only when the leader is cut off. The cause was [found later](bugs/staged-partition-delays-failover.md). The 53,218 resyncs are 1,330 for each fault,
 or two for a third of the switches. No run had 32 quiet cores.
 
 The cost: a replica that its returning switches silence for 0.8 s, and that catches up within 2 s, looks like one with repeated faults. It gets them back every

@@ -12,14 +12,27 @@ const (
 	// A replica that has heard from no majority for isolationTimeout reports itself as stale. An election or a lagging
 	// applier does not count, because no other replica would serve the switches better.
 	isolationTimeout = 250 * time.Millisecond
+	// From suspicionTimeout until then it withholds its heartbeats, because the other replicas may have reported its stall. An answer
+	// would keep the switches, and a partition that reached them next would keep the report of the isolation from them.
+	suspicionTimeout = 100 * time.Millisecond
 	// refreshAge is the age at which the confirmation known to a switch is replaced at once.
 	refreshAge           = protocol.StalenessLimit - heartbeatInterval
 	maxReportedStaleness = time.Hour
 )
 
 func (r *Reconciler) updateIsolation() {
-	source, timeout := r.config.Source, isolationTimeout+r.getFailoverDelay()
-	r.isIsolated.Store(time.Since(source.GetConfirmedTime()) > timeout && time.Since(source.GetQuorumContactTime()) > timeout)
+	source := r.config.Source
+	silence := min(time.Since(source.GetConfirmedTime()), time.Since(source.GetQuorumContactTime())) - r.getFailoverDelay()
+	r.isIsolated.Store(silence > isolationTimeout)
+	var resumeOffset time.Duration
+	if silence > suspicionTimeout && silence <= isolationTimeout {
+		resumeOffset = time.Since(r.startTime) + suspicionTimeout // It expires, because the next update can be late.
+	}
+	r.heartbeatResumeOffset.Store(int64(resumeOffset))
+}
+
+func (r *Reconciler) withholdsHeartbeats() bool {
+	return time.Since(r.startTime) < time.Duration(r.heartbeatResumeOffset.Load())
 }
 
 // getStaleness returns the current time since r.startTime, and the age of the last confirmation to report.

@@ -84,6 +84,9 @@ func (d *shard) runTimers(ctx context.Context) {
 			return
 		case <-ticks:
 		}
+		if d.reconciler.withholdsHeartbeats() { // Empty deltas and probes would count as heartbeats too.
+			continue
+		}
 		d.checkSessions(&check)
 		broadcastMessage(check.heartbeatSessions, new(protocol.ReplicaMessage))
 		broadcastMessage(check.probeSessions, newProbe())

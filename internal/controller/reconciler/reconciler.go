@@ -141,6 +141,9 @@ type Reconciler struct {
 
 	mutex    sync.Mutex          // Guards standbys.
 	standbys map[uint64]*session // By host id: the connection that awaits a Hello.
+
+	// heartbeatResumeOffset is a time since startTime.
+	heartbeatResumeOffset atomic.Int64
 }
 
 // New returns a reconciler without sessions.

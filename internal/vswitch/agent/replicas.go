@@ -262,6 +262,9 @@ func (s *replicaSet) recordMessage(current *stream, message *protocol.ReplicaMes
 		s.freshUntil = now.Add(freshness)
 		s.hedgeTime = s.freshUntil
 		s.closeOtherStreams(current)
+	} else if endTime := now.Add(heartbeatRequestTimeout); !wasStale && current.isSynchronized && s.hedgeTime.After(endTime) {
+		// The replica has reported its isolation. One that has just resumed from a pause revokes that report within the timeout.
+		s.freshUntil, s.hedgeTime = endTime, endTime
 	}
 	wasClusterLagging := current.isClusterLagging
 	if current.isClusterLagging = message.IsClusterLagging; current.isClusterLagging {

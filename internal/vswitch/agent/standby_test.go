@@ -116,3 +116,15 @@ func TestStandbyAppliesNoDelta(t *testing.T) {
 		require.EqualValues(t, 1, h.getLastReport().Version)
 	})
 }
+
+func TestReportOfAnIsolationEndsTheFreshnessOfEarlierMessages(t *testing.T) {
+	runWithStandby(t, func(t *testing.T, h *harness) {
+		h.modes[h.streams[0].address] = modePartitioned
+		h.agent.mutex.Lock()
+		current := h.agent.replicas.getSynchronizedStream()
+		h.agent.replicas.recordMessage(current, &protocol.ReplicaMessage{StalenessMilliseconds: uint32(protocol.StalenessLimit.Milliseconds())})
+		h.agent.unlock()
+		h.advanceClock(3 * heartbeatRequestTimeout)
+		require.Len(t, h.hellos, 2)
+	})
+}
