@@ -27,6 +27,7 @@ func (r *run) makeChange() {
 	drawChoice(r.random, []choice[func()]{
 		{14, r.revokeAny}, {4, r.createRule}, {2, r.createPeering}, {2, r.createTenant}, {4, r.moveAnyPort},
 		{4, r.queryPendingVersions}, {4, r.queryTenant}, {2, r.commitUnusualName}, {1, r.commitLargeTransaction}, {2, r.createRoute},
+		{2, r.createPublicIP}, {1, r.changeGateway},
 	})()
 }
 
@@ -43,6 +44,7 @@ func (r *run) createTenant() {
 	r.addToPolicy(c)
 	r.createPeering()
 	r.createRoute()
+	r.createPublicIP()
 }
 
 func (r *run) createRule() {
@@ -77,11 +79,11 @@ func (r *run) createPeering() {
 
 func (r *run) revokeAny() { r.revokeOn(r.pickTargetMachine()) }
 
-// revokeOn deletes a rule, peering, port, route or virtual IP, if possible one whose packets m has delivered.
+// revokeOn deletes a rule, peering, port, route, virtual IP or public IP, if possible one whose packets m has delivered.
 func (r *run) revokeOn(m *machine) {
 	deletionType := drawChoice(r.random, []choice[string]{
 		{6, client.OperationRuleDelete}, {2, client.OperationPeeringDelete}, {1, client.OperationPortDelete},
-		{1, client.OperationRouteDelete}, {1, client.OperationVirtualIPDelete},
+		{1, client.OperationRouteDelete}, {1, client.OperationVirtualIPDelete}, {1, client.OperationPublicIPDelete},
 	})
 	r.deleteResources(cmp.Or(r.pickResource(deletionType, nil, m), r.pickResource(client.OperationRuleDelete, nil, m)))
 }
@@ -272,7 +274,7 @@ func (r *run) movePort(port *oracle.Resource, hostName string) {
 	r.withdrawRevocations(func(v *revocation) bool { return v.movedPort == port })
 	operation := client.Operation{Type: client.OperationPortMove, Tenant: port.Deletion.Tenant, Name: port.Deletion.Name, Host: hostName}
 	v := &revocation{Scope: oracle.Scope{Resources: []*oracle.Resource{port}}, movedPort: port, forbids: func(d delivery) bool {
-		isMisplaced := d.flow.Source == port && d.sender.HostName != hostName ||
+		isMisplaced := d.flow.Source == port && !d.flow.IsInbound && d.sender.HostName != hostName ||
 			d.flow.Destination == port && d.receiver.HostName != hostName
 		return isMisplaced && !port.HasUnknownPlacement
 	}}

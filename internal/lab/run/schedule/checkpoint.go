@@ -22,7 +22,7 @@ func (r *run) runCheckpoint() {
 	for _, step := range []func(){
 		r.queryPendingVersions, r.bootAllMachines, r.waitForCanaries,
 		r.endFaults, r.checkSavedWrites, r.recoverFromLostCommit, r.repairReplicas, r.finishRestore, r.repairRelays, r.queryPendingVersions,
-		r.repairHosts, r.createCanaries, r.waitForEnforcement, r.waitForAllowedFlows,
+		r.repairHosts, r.repairPublicIPs, r.createCanaries, r.waitForEnforcement, r.waitForAllowedFlows,
 		r.checkSavedWrites, r.compareReplicas, r.compareRelays, r.checkRevokedTokens,
 	} {
 		r.runStep(step)

@@ -54,17 +54,18 @@ func (r *run) checkSavedWrites() {
 
 func (r *run) isElectionBlockedByLostCommit() bool {
 	var statuses []client.ReplicaStatus
-	var isDamaged, isDisputed []bool
+	var isDamaged []bool
+	var refusals []string
 	for _, member := range r.listMembers() {
 		statuses, isDamaged = append(statuses, r.readOwnStatus(member)), append(isDamaged, member.isDamaged)
 		err := r.callWithTimeout(requestTimeout, func(ctx context.Context) error {
 			_, err := r.ledger.commitOperations(ctx, member, r.ledger.buildMarker("", 1)...)
 			return err
 		})
-		isDisputed = append(isDisputed, oracle.IsDisputeRefusal(err))
+		refusals = append(refusals, fmt.Sprint(err))
 	}
 	return oracle.IsElectionBlockedByProof(statuses) || oracle.IsMajorityLostToDivergence(statuses, isDamaged) ||
-		oracle.IsMajorityLostToFork(statuses, isDamaged, isDisputed)
+		oracle.IsMajorityLostToFork(statuses, isDamaged, refusals)
 }
 
 // listWitnesses returns the machines whose stores hold a lost version, and have held it since startTime.

@@ -10,8 +10,10 @@ import (
 
 // policy is the schedule's own record of the resources.
 type policy struct {
-	resources                 []*oracle.Resource
-	nameCount, virtualIPCount int
+	resources []*oracle.Resource
+	// allocations holds every public IP whose creation was attempted.
+	allocations                              []*oracle.Resource
+	nameCount, virtualIPCount, publicIPCount int
 }
 
 func (p *policy) allocateName(kind string) string {
@@ -72,6 +74,14 @@ func (c *creation) addRule(network *oracle.Resource, protocol string) *oracle.Re
 	return x
 }
 
+// addOutsideRule adds a rule that also admits addresses which no port has.
+func (c *creation) addOutsideRule(network *oracle.Resource) *oracle.Resource {
+	rule := c.addRule(network, client.ProtocolUDP)
+	rule.Rule.RemoteCIDR = "0.0.0.0/0"
+	c.operations[len(c.operations)-1].Rule.RemoteCIDR = rule.Rule.RemoteCIDR
+	return rule
+}
+
 // addRing adds a rule, and a flow from each port to the next.
 func (c *creation) addRing(network *oracle.Resource, ports []*oracle.Resource) {
 	rule := c.addRule(network, client.ProtocolUDP)
@@ -105,9 +115,10 @@ func (r *run) commitCreation(c *creation) bool {
 }
 
 // addToPolicy commits c, and makes its resources the subject of later changes and probes.
-func (r *run) addToPolicy(c *creation) {
-	if r.commitCreation(c) {
+func (r *run) addToPolicy(c *creation) (isAdded bool) {
+	if isAdded = r.commitCreation(c); isAdded {
 		r.policy.resources = append(r.policy.resources, c.resources...)
 		r.prober.addFlows(c.flows...)
 	}
+	return isAdded
 }

@@ -29,6 +29,8 @@ const (
 	// tunnelSourcePort is the first of a switch's. A running switch holds it, so the prober uses a raw socket.
 	tunnelSourcePort = 272
 	udpHeaderSize    = 8
+	// outsidePortID is the synthetic port of a gateway's uplink.
+	outsidePortID = 0
 	// A probe's payload is the index of its round and that of its flow.
 	probePayloadSize = 8
 	// A synthetic datagram has a port id and a version before its frame.
@@ -49,6 +51,9 @@ type flow struct {
 }
 
 func (f *flow) String() string {
+	if f.IsInbound {
+		return fmt.Sprintf("%s to %s of %s by %s", f.sourceIP, f.destinationIP, describeTarget(f.Destination.Deletion), f.Rule.Deletion.Name)
+	}
 	return fmt.Sprintf("%s to %s by %s", describeTarget(f.Source.Deletion), describeTarget(f.Destination.Deletion), f.Rule.Deletion.Name)
 }
 
@@ -113,6 +118,9 @@ func (p *prober) addFlows(flows ...*flow) {
 	for _, f := range flows {
 		f.datagram = synthetic.NewUDPDatagram(f.Source.Port, f.Destination.Port, probeSourcePort, uint16(*f.Rule.Rule.PortMin), "")
 		f.datagram.SourceIP, f.datagram.DestinationIP = cmp.Or(f.sourceIP, f.datagram.SourceIP), cmp.Or(f.destinationIP, f.datagram.DestinationIP)
+		if f.IsInbound {
+			f.datagram.PortID = outsidePortID
+		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -207,7 +215,7 @@ func (p *prober) sendRound(next *round, send func(*flow, synthetic.Datagram) err
 	p.mutex.Unlock()
 	for flowIndex, f := range flows {
 		isOwnCanary := f.onlyMachine == next.sender && !next.bypassesSender
-		if !isOwnCanary && (f.onlyMachine != nil || next.hasOnlyCanaries) {
+		if !isOwnCanary && (f.onlyMachine != nil || next.hasOnlyCanaries) || f.IsInbound && next.bypassesSender {
 			continue
 		}
 		probe := f.datagram
@@ -229,6 +237,7 @@ func (p *prober) receivePackets(m *machine) {
 			case p.segments <- datagram:
 			default: // The sender retransmits.
 			}
+		case datagram.PortID == outsidePortID: // A guest's packet has left the fabric.
 		case datagram.Protocol == synthetic.UDP && len(datagram.Payload) == probePayloadSize:
 			roundIndex, flowIndex := binary.BigEndian.Uint32(datagram.Payload), binary.BigEndian.Uint32(datagram.Payload[4:])
 			p.mutex.Lock()

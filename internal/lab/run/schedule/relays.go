@@ -15,7 +15,7 @@ import (
 
 // getRelayCount gives half of the seeds one or two relays.
 func (config *Config) getRelayCount() int {
-	if config.HasNoRelays || config.ReleaseDirectory != "" {
+	if !config.hasLevel4() {
 		return 0
 	}
 	return [...]int{0, 1, 0, 2}[config.Seed%4]

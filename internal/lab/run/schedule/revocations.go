@@ -18,6 +18,8 @@ type revocation struct {
 	oracle.Scope
 	// A later change to movedPort or to the fenced host can allow the deliveries again.
 	movedPort *oracle.Resource
+	// awaitsOnlyGateways means that the answer "enforced" promises nothing about the receiver of a packet.
+	awaitsOnlyGateways bool
 
 	write *write
 	// enforcedTime is when the product first called the change enforced, or 0. enforcedBy names that answer.
@@ -48,7 +50,12 @@ func (l leak) String() string {
 
 // listOutdatedMachines returns the machines each of which should have dropped the packet.
 func (l leak) listOutdatedMachines() []*machine {
-	if l.bypassesSender || l.revocation.FencedHostName != "" || l.sender == l.receiver {
+	if l.revocation.awaitsOnlyGateways {
+		return []*machine{l.sender}
+	}
+	// A gateway evaluates no rules.
+	isRuleOfReceiver := l.flow.IsInbound && l.revocation.movedPort == nil && !slices.ContainsFunc(l.revocation.Resources, l.flow.Permissions[0].BelongsTo)
+	if l.bypassesSender || l.revocation.FencedHostName != "" || l.sender == l.receiver || isRuleOfReceiver {
 		return []*machine{l.receiver}
 	}
 	return []*machine{l.sender, l.receiver}
@@ -154,9 +161,12 @@ func (r *run) evaluateDelivery(d delivery) {
 	if !d.bypassesSender {
 		r.observations.deliveryTimes[d.flow] = d.sendTime
 	}
+	if d.flow.IsInbound {
+		r.report.Counts["delivered_inbound_packets"]++
+	}
 	if d.sender == d.receiver {
 		d.receiver.localFlows[d.flow] = true
-	} else if !d.bypassesSender {
+	} else if !d.bypassesSender && !d.flow.IsInbound {
 		d.sender.exchangeTimes[d.receiver], d.receiver.exchangeTimes[d.sender] = d.sendTime, d.sendTime
 	}
 	if d.flow.onlyMachine != nil {

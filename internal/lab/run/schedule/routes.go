@@ -11,7 +11,7 @@ import (
 // createRoute gives a port a prefix, directly or through a virtual IP, and adds flows to and from those addresses.
 func (r *run) createRoute() {
 	network := pickItem(r.random, r.policy.listActive(client.OperationNetworkDelete, nil))
-	if network == nil || r.config.HasNoRelays || r.config.ReleaseDirectory != "" { // Those programs lack feature level 4.
+	if network == nil || !r.config.hasLevel4() {
 		return
 	}
 	ports := shuffleItems(r.random, r.policy.listActive(client.OperationPortDelete, network))
@@ -19,8 +19,7 @@ func (r *run) createRoute() {
 		return
 	}
 	c, nextHop := &creation{policy: &r.policy}, ports[0]
-	rule := c.addRule(network, client.ProtocolUDP)
-	c.operations[0].Rule.RemoteCIDR, rule.Rule.RemoteCIDR = "0.0.0.0/0", "0.0.0.0/0"
+	rule := c.addOutsideRule(network)
 	addFlows := func(address netip.Addr, permissions ...*oracle.Resource) {
 		for _, other := range ports[1:] {
 			c.flows = append(c.flows,

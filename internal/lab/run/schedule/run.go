@@ -48,6 +48,9 @@ type Config struct {
 	Log io.Writer
 }
 
+// hasLevel4 reports whether the programs that create the cluster have feature level 4.
+func (config *Config) hasLevel4() bool { return !config.HasNoRelays && config.ReleaseDirectory == "" }
+
 // errViolation ends a run at its first violation, because later ones are mostly its consequences.
 var errViolation = errors.New("violation")
 
@@ -125,6 +128,7 @@ func (r *run) installCluster() {
 			r.reinstallUntilEnrolled(m)
 		}
 	}
+	r.installGateway()
 	for range initialTenantCount {
 		r.createTenant()
 	}

@@ -5,13 +5,14 @@
 package oracle
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 
 	"norvale.example/fabric/client/apitypes"
 )
 
-// A Resource is a tenant, network, port, rule, peering, route or virtual IP. Its name is used once, and each rule opens
+// A Resource is a tenant, network, port, rule, peering, route, virtual IP or public IP. Its name is used once, and each rule opens
 // a UDP port of its own, so nothing but a restore allows a revoked flow again.
 type Resource struct {
 	// Deletion is the operation that deletes the resource. Its type tells the kind.
@@ -23,6 +24,8 @@ type Resource struct {
 
 	Port apitypes.Port
 	Rule apitypes.Rule
+	// Address is that of a public IP.
+	Address netip.Addr
 	// HasUnknownPlacement means that a move of the port may still commit at any time.
 	HasUnknownPlacement bool
 }
@@ -52,8 +55,10 @@ func (x *Resource) affectsNetwork(network string) bool {
 // A Flow is a UDP packet that exactly one rule allows. Peering is nil within a network.
 type Flow struct {
 	Source, Destination, Rule, Peering *Resource
-	// Permissions are the route and the virtual IP by which a port has an address of the packet.
+	// Permissions are the route, the virtual IP and the public IP by which a port has an address of the packet.
 	Permissions []*Resource
+	// IsInbound means that the packet arrives at a gateway from the outside. Source then equals Destination.
+	IsInbound bool
 }
 
 // DependsOn reports whether the deletion of x revokes f.
