@@ -71,7 +71,8 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&config.Profiling.IncludesLab, "profile-lab", false, "write a CPU profile of this process and of each emulator")
 	flags.DurationVar(&config.Profiling.Interval, "profile-interval", 0, "write a separate CPU profile for each interval of this many whole seconds")
 	flags.DurationVar(&config.Profiling.TraceDuration, "trace-duration", 0,
-		"also write an execution trace of each profiled process, this long and from the middle of the run")
+		"also write an execution trace of each profiled process, this long")
+	flags.DurationVar(&config.Profiling.TraceStart, "trace-start", 0, "time of the replay at which the traces start (default: its middle)")
 	flags.StringSliceVar(&config.Addresses, "addresses", nil, "IP address or host name of every machine of a sharded run")
 	flags.IntVar(&config.ShardIndex, "shard-index", 0, "index of this machine in --addresses")
 	flags.BoolVar(&config.HasDedicatedMachines, "dedicated-machines", false,

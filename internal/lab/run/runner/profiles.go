@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +23,8 @@ type ProfilingConfig struct {
 	SwitchCount int
 	// Interval, if positive, replaces that profile with NAME.SECOND.pprof for each interval, so that a restart loses only one.
 	Interval time.Duration
-	// TraceDuration, if positive, adds NAME.trace: an execution trace that starts in the middle of the run.
-	TraceDuration time.Duration
+	// TraceDuration, if positive, adds NAME.trace: an execution trace from TraceStart, or else from the middle of the run.
+	TraceDuration, TraceStart time.Duration
 }
 
 func (r *run) startProfiles(ctx context.Context) error {
@@ -94,7 +95,8 @@ func (r *run) profileProcess(ctx context.Context, name string, address netip.Add
 	})
 	if traceDuration := r.config.Profiling.TraceDuration; traceDuration > 0 {
 		r.startTask(ctx, func(ctx context.Context) error {
-			return savePage(ctx, duration/2, fmt.Sprintf("trace?seconds=%f", min(traceDuration, duration/2).Seconds()), name+".trace")
+			start := cmp.Or(r.config.Profiling.TraceStart, duration/2)
+			return savePage(ctx, start, fmt.Sprintf("trace?seconds=%f", min(traceDuration, duration-start).Seconds()), name+".trace")
 		})
 	}
 }
