@@ -28,7 +28,12 @@ func (systemNetwork) Dial(ctx context.Context, address string, options DialOptio
 		if options.OnAttempt != nil {
 			options.OnAttempt()
 		}
-		return errors.Join(setOption(raw, unix.TCP_MAXSEG, options.MaxSegmentSize), setUserTimeout(raw, options.UserTimeout), setPriority(raw, options.IsPrioritized))
+		return errors.Join(
+			setOption(raw, unix.IPPROTO_TCP, unix.TCP_MAXSEG, options.MaxSegmentSize), setUserTimeout(raw, options.UserTimeout),
+			setPriority(raw, options.IsPrioritized),
+			// Otherwise the bind to LocalIP searches for a port that no connection from that address has, whatever its destination.
+			setOption(raw, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1),
+		)
 	}
 	if options.LocalIP.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: options.LocalIP.AsSlice()}
@@ -129,7 +134,7 @@ func (s *socket) Reset() (err error) {
 }
 
 func setUserTimeout(raw syscall.RawConn, timeout time.Duration) error {
-	return setOption(raw, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	return setOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
 func setPriority(raw syscall.RawConn, isPrioritized bool) (err error) {
@@ -142,7 +147,7 @@ func setPriority(raw syscall.RawConn, isPrioritized bool) (err error) {
 	return errors.Join(controlErr, err)
 }
 
-func setOption(raw syscall.RawConn, option, value int) (err error) {
-	controlErr := raw.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
+func setOption(raw syscall.RawConn, level, option, value int) (err error) {
+	controlErr := raw.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), level, option, value) })
 	return errors.Join(controlErr, os.NewSyscallError("setsockopt", err))
 }
