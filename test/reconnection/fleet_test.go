@@ -270,7 +270,9 @@ func (c *countedConnection) Read(buffer []byte) (int, error) {
 
 func (h *host) Load() (tablestore.State, error)      { return h.stored, nil }
 func (h *host) Rewrite(state tablestore.State) error { return h.Save(state, nil) }
-func (h *host) Discard() error                       { panic("no table of these tests is outdated") }
+func (*host) NeedsDeltas() bool                      { return false }
+
+func (h *host) Discard() error { panic("no table of these tests is outdated") }
 
 func (h *host) Save(state tablestore.State, _ *flowtable.Delta) error {
 	h.update(func() { h.stored = state })

@@ -49,6 +49,8 @@ type Store interface {
 	Load() (tablestore.State, error)
 	// Save does not retain delta.
 	Save(state tablestore.State, delta *flowtable.Delta) error
+	// NeedsDeltas reports whether the next Save would be slower without a delta.
+	NeedsDeltas() bool
 	Rewrite(state tablestore.State) error
 	Discard() error
 }

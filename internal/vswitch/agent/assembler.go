@@ -20,7 +20,7 @@ type deltaAssembler struct {
 	// applier is nil unless a delta from base is partly received.
 	applier *flowtable.DeltaApplier
 	base    *flowtable.Table
-	// chunks are retained while size <= maxRetainedSize. Beyond that, the new table costs the store at most twice as much as the delta.
+	// chunks are retained while size <= maxRetainedSize.
 	chunks                [][]byte
 	size, maxRetainedSize int
 	progressReportTime    time.Time
@@ -37,10 +37,13 @@ func (a *deltaAssembler) isProgressReportDue(now time.Time) bool {
 	return true
 }
 
-// addChunk takes the next chunk of a delta from base. It does not retain chunk.
-func (a *deltaAssembler) addChunk(base *flowtable.Table, chunk []byte) {
+// addChunk takes the next chunk of a delta from base. It does not retain chunk. needsDelta is the result of Store.NeedsDeltas.
+func (a *deltaAssembler) addChunk(base *flowtable.Table, chunk []byte, needsDelta bool) {
 	if !a.hasChunks() {
-		*a = deltaAssembler{applier: base.BeginDelta(), base: base, maxRetainedSize: max(minRetainedSize, base.Size())}
+		*a = deltaAssembler{applier: base.BeginDelta(), base: base}
+		if needsDelta { // Beyond this size, the new table costs the store at most twice as much as the delta.
+			a.maxRetainedSize = max(minRetainedSize, base.Size())
+		}
 	}
 	a.applier.AddUpdates(chunk)
 	a.size += len(chunk)

@@ -15,7 +15,7 @@ import (
 func (a *deltaAssembler) addChunks(base *flowtable.Table, delta flowtable.Delta) flowtable.Delta {
 	chunkedSize := len(delta.Updates) - 5
 	for chunk := range slices.Chunk(delta.Updates[:chunkedSize], 1000) {
-		a.addChunk(base, chunk)
+		a.addChunk(base, chunk, true)
 	}
 	delta.Updates = delta.Updates[chunkedSize:]
 	return delta
@@ -36,6 +36,17 @@ func TestAssemblerRetainsADeltaUnlessItExceedsTheTable(t *testing.T) {
 	require.Equal(t, 100, table.Len())
 	require.Nil(t, wholeDelta)
 	require.Zero(t, base.Len())
+}
+
+func TestAssemblerRetainsNothingForAStoreThatNeedsNoDelta(t *testing.T) {
+	var assembler deltaAssembler
+	base, delta := flowtable.NewTable(1), flowtabletest.NewSource().AddPorts(100)
+	assembler.addChunk(base, delta.Updates, false)
+	delta.Updates = nil
+	table, wholeDelta, err := assembler.finish(base, delta)
+	require.NoError(t, err)
+	require.Equal(t, 100, table.Len())
+	require.Nil(t, wholeDelta)
 }
 
 func TestAssemblerRefusesChunksOfAnotherTable(t *testing.T) {

@@ -289,6 +289,8 @@ func (h *harness) Load() (state tablestore.State, err error) {
 
 func (h *harness) Rewrite(state tablestore.State) error { return h.Save(state, nil) }
 
+func (*harness) NeedsDeltas() bool { return true }
+
 func (h *harness) Discard() error {
 	h.runLocked(func() { h.steps = append(h.steps, "discard") })
 	return nil

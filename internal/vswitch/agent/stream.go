@@ -213,7 +213,7 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 
 func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*protocol.SwitchMessage, error) {
 	if len(message.UpdateChunk) > 0 {
-		s.assembler.addChunk(s.table, message.UpdateChunk)
+		s.assembler.addChunk(s.table, message.UpdateChunk, a.config.Store.NeedsDeltas())
 	}
 	if list := message.ReplicaList; list != nil {
 		a.replicas.setStandbyDelay(time.Duration(list.StandbyDelayMilliseconds) * time.Millisecond)

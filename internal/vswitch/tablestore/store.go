@@ -250,6 +250,13 @@ func (s *Store) Save(state State, delta *flowtable.Delta) error {
 	return s.recordResult(s.writeState(state, delta))
 }
 
+// NeedsDeltas reports whether the store has a table to which Save can append a delta.
+func (s *Store) NeedsDeltas() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.file != nil
+}
+
 // Rewrite is Save without a delta. It writes even if the previous attempt has just failed.
 func (s *Store) Rewrite(state State) error {
 	s.mutex.Lock()

@@ -37,6 +37,8 @@ func (s store) Save(state tablestore.State, _ *flowtable.Delta) error {
 	return s.Rewrite(state)
 }
 
+func (store) NeedsDeltas() bool { return false }
+
 // Rewrite leaves the store empty if it fails, as the product's does.
 func (s store) Rewrite(state tablestore.State) error {
 	if s.host.conditions.Load().IsDiskFull {
