@@ -2,7 +2,7 @@
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
-SHELL_SCRIPTS := .ci/run scripts/* packaging/build-packages packaging/debian/p* test/deployment/testdata/*.bash
+SHELL_SCRIPTS := .ci/run scripts/* packaging/build-packages packaging/debian/p* packaging/libvirt/* test/deployment/testdata/*.bash
 # The race detector makes these packages several times slower. It checks their concurrent use in the tests of the packages above them.
 SEQUENTIAL_PACKAGES := $(addprefix ./internal/,controller/compiler controller/intent lab/workload/profile vswitch/tablestore)
 

@@ -17,10 +17,13 @@ import (
 	"norvale.example/fabric/internal/vswitch/gateway"
 )
 
+const defaultStateDirectory = "/var/lib/fabric-switch/state"
+
 func main() {
 	defer runtime.KeepAlive(configureGarbageCollector())
 	root := &cobra.Command{Use: "fabric-switch", Short: "The virtual switch of one host"}
 	root.AddCommand(newEnrollCommand(), newRunCommand(), newReservePortsCommand(), newHoldTunnelPortCommand(), newWatchGatewayCommand())
+	root.AddCommand(newLibvirtCommand(), newHostTokenCommand())
 	daemon.Main(root)
 }
 
@@ -126,7 +129,7 @@ func newRunCommand() *cobra.Command {
 	config.Logger = daemon.AddLogFlag(command)
 	addHostFlags(command, &config.CredentialsDirectory, &config.Datapath.TunnelAddress)
 	flags := command.Flags()
-	flags.StringVar(&config.StateDirectory, "state-directory", "/var/lib/fabric-switch/state", "directory of the table store")
+	flags.StringVar(&config.StateDirectory, "state-directory", defaultStateDirectory, "directory of the table store")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", os.Getenv("RUNTIME_DIRECTORY"),
 		"existing directory in memory that records the latest version while the disk is read-only ($RUNTIME_DIRECTORY)")
 	flags.StringSliceVar(&config.ReplicaAddresses, "controllers", nil,

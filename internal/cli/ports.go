@@ -71,6 +71,7 @@ func (a *application) newPortCommand() *cobra.Command {
 		a.newPortLabelCommand(),
 		a.newNamedOperationCommand("suspend NAME", "Stop all traffic of a port, such that its tenant cannot undo it", client.OperationPortSuspend),
 		a.newNamedOperationCommand("resume NAME", "End the suspension of a port", client.OperationPortResume),
+		a.newPortXMLCommand(),
 		a.newOperationCommand("move NAME HOST", "Bind a port to a host, keeping its id and addresses",
 			&client.Operation{Type: client.OperationPortMove}, setTenant, setName, setHost),
 		a.newNamedOperationCommand("unbind NAME", "Detach a port from its host", client.OperationPortUnbind),

@@ -42,6 +42,8 @@ type site struct {
 	*testing.T
 	directory string
 	machines  map[string]*machine
+
+	scriptTimeout time.Duration
 }
 
 func newIsolatedCommand(script string, arguments ...string) *exec.Cmd {
@@ -55,7 +57,7 @@ func newIsolatedCommand(script string, arguments ...string) *exec.Cmd {
 }
 
 func newSite(t *testing.T, addresses map[string]string) *site {
-	s := &site{T: t, directory: t.TempDir(), machines: map[string]*machine{}}
+	s := &site{T: t, directory: t.TempDir(), machines: map[string]*machine{}, scriptTimeout: 3 * testutil.Timeout}
 	require.NoError(t, os.CopyFS(s.directory, os.DirFS("testdata")))
 	t.Cleanup(s.printLogs)
 	bridge := s.startMachine("bridge", "")
@@ -94,7 +96,10 @@ func (s *site) printLogs() {
 		return
 	}
 	for name := range s.machines {
-		for _, log := range []string{"fabric-controller.log", "fabric-switch.log", "bird.log", "root/load.log"} {
+		for _, log := range []string{
+			"fabric-controller.log", "fabric-switch.log", "bird.log", "root/load.log",
+			"fabric-libvirt.log", "libvirtd.log", "guest.log", "libvirt-log/console.log",
+		} {
 			if content, err := os.ReadFile(filepath.Join(s.directory, name, log)); err == nil {
 				s.Logf("%s on %s:\n%s", log, name, content[max(0, len(content)-4000):])
 			}
@@ -114,7 +119,7 @@ func (s *site) copyPackage(packagePath string) {
 func (s *site) tryScript(name, script string) (output string, err error) {
 	require.Contains(s, s.machines, name)
 	target := s.machines[name]
-	ctx, cancel := context.WithTimeout(s.Context(), 3*testutil.Timeout)
+	ctx, cancel := context.WithTimeout(s.Context(), s.scriptTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "nsenter", "--net", "--mount", "--pid", "--uts", "--target", strconv.Itoa(target.initPID),
 		"bash", "-ec", ". /mnt/commands.bash\n"+script)

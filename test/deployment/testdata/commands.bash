@@ -58,10 +58,15 @@ stop_unit() {
 
 systemctl() {
 	local unit
+	[[ $1 != reboot ]] || reboot_machine
 	for unit in "${@:2}"; do
 		case $1:$unit in
 		*:--now) ;;
 		restart:bird) bird -f >>"$machine_root/bird.log" 2>&1 & ;;
+		restart:libvirtd)
+			stop_libvirtd
+			start_libvirtd
+			;;
 		start:* | enable:*) start_unit "$unit" ;;
 		stop:* | disable:*) stop_unit "$unit" ;;
 		restart:*)
@@ -78,4 +83,6 @@ cd || exit
 touch .environment
 # shellcheck source=/dev/null
 . .environment
+# shellcheck source=/dev/null
+[[ -z ${HYPERVISOR:-} ]] || . /mnt/hypervisor.bash
 trap 'export -p >~/.environment' EXIT
