@@ -15,6 +15,13 @@ type (
 	EnrollmentRequest  = apitypes.EnrollmentRequest
 	FenceResult        = apitypes.FenceResult
 	Group              = apitypes.Group
+	NetworkRuleHits    = apitypes.NetworkRuleHits
+	PortProblem        = apitypes.PortProblem
+	PortStatus         = apitypes.PortStatus
+	RuleHits           = apitypes.RuleHits
+	Usage              = apitypes.Usage
+	UsageBytes         = apitypes.UsageBytes
+	UsageSample        = apitypes.UsageSample
 	Version            = apitypes.Version
 	SearchItem         = apitypes.SearchItem
 	SearchResults      = apitypes.SearchResults

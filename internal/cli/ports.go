@@ -67,6 +67,7 @@ func (a *application) newPortCommand() *cobra.Command {
 		a.newPortUpdateCommand(),
 		a.newPortRegroupCommand(),
 		a.newPortLimitsCommand(),
+		a.newPortStatusCommand(),
 		a.newPortGrantCommand(),
 		a.newPortLabelCommand(),
 		a.newNamedOperationCommand("suspend NAME", "Stop all traffic of a port, such that its tenant cannot undo it", client.OperationPortSuspend),

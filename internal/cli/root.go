@@ -59,11 +59,11 @@ func NewCommand(defaults client.Config) *cobra.Command {
 		}
 	}
 	addGroup("Resources", a.newTenantCommand(), a.newNetworkCommand(), a.newPortCommand(), a.newMigrationCommand(),
-		groupKind.newCommand(a), ruleKind.newCommand(a, a.newRulePutCommand()), a.newPeeringCommand(), a.newPublicIPCommand(),
+		groupKind.newCommand(a), ruleKind.newCommand(a, a.newRulePutCommand(), a.newRuleHitsCommand()), a.newPeeringCommand(), a.newPublicIPCommand(),
 		routeKind.newCommand(a, a.newRoutePutCommand()), virtualIPKind.newCommand(a, a.newVirtualIPPutCommand()))
 	addGroup("Files", a.newApplyCommand(), a.newDiffCommand(), a.newExportCommand(), a.newTransactionCommand())
 	addGroup("Diagnosis", a.newStatusCommand(), a.newEnforcementCommand(), a.newPendingCommand(), a.newTraceCommand(),
-		a.newSearchCommand(), a.newHistoryCommand(), a.newWatchCommand(), a.newTopCommand(), a.newIdentityCommand())
+		a.newSearchCommand(), a.newHistoryCommand(), a.newWatchCommand(), a.newTopCommand(), a.newUsageCommand(), a.newIdentityCommand())
 	addGroup("Administration", a.newHostCommand(), a.newReplicaCommand(), a.newTokenCommand(), a.newSnapshotCommand(),
 		a.newFeatureLevelCommand(), a.newAddressPoolCommand())
 	return root

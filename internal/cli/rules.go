@@ -38,6 +38,7 @@ var ruleKind = resourceKind[namedRule]{
 		{"REMOTE", func(rule namedRule) any { return listRemoteMatches(rule) }},
 		{"PROTOCOL", func(rule namedRule) any { return rule.Protocol }},
 		{"PORTS", func(rule namedRule) any { return formatPortRange(rule.Rule) }},
+		{"LOG", func(rule namedRule) any { return omitZero(rule.Log) }},
 	}),
 }
 

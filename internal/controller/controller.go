@@ -27,6 +27,7 @@ import (
 	"norvale.example/fabric/internal/controller/replica/quarantine"
 	"norvale.example/fabric/internal/controller/replica/restore"
 	"norvale.example/fabric/internal/controller/replica/status"
+	"norvale.example/fabric/internal/controller/replica/usage"
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/platform/monitoring"
 	"norvale.example/fabric/internal/platform/tcp"
@@ -64,6 +65,7 @@ type controller struct {
 	replica           *replica.Replica
 	restoreReporter   *restore.Reporter
 	quarantineMonitor *quarantine.Monitor
+	usage             *usage.Service
 	apiHandler        http.Handler
 	monitoringHandler http.Handler
 }
@@ -181,11 +183,17 @@ func (c *controller) openReplica() (err error) {
 	}
 	reader := status.NewReader(c.replica, hostRegisterer)
 	c.quarantineMonitor = quarantine.NewMonitor(c.replica, reader, hostRegisterer)
+	surveyor := diagnostics.NewSurveyor(c.replica)
+	c.usage = usage.New(usage.Config{
+		Replica: c.replica, Surveyor: surveyor, Directory: filepath.Join(c.Directory, UsageDirectoryName), Registerer: registry, Logger: c.Logger,
+	})
 	c.apiHandler = api.NewHandler(api.Config{
 		Replica:             c.replica,
 		Status:              reader,
 		Quarantine:          c.quarantineMonitor,
 		Diagnostics:         switches,
+		Usage:               c.usage,
+		RuleHits:            diagnostics.NewRuleHitCounter(surveyor),
 		Restore:             c.restoreReporter,
 		Authority:           c.authority,
 		CertificateLifetime: c.CertificateLifetime,
@@ -213,6 +221,10 @@ func (c *controller) runServices(ctx context.Context) error {
 	services.Go(func() error { return c.replica.Run(replicaContext) })
 	services.Go(func() error {
 		c.restoreReporter.Run(replicaContext)
+		return nil
+	})
+	services.Go(func() error {
+		c.usage.Run(replicaContext)
 		return nil
 	})
 	services.Go(func() error {

@@ -26,6 +26,8 @@ const (
 	ConsensusDirectoryName = "raft"
 	// HistoryDirectoryName holds the history. A replica that loses it fetches it from the others.
 	HistoryDirectoryName = "history"
+	// UsageDirectoryName holds the usage records. A voter that loses it fetches them from the others.
+	UsageDirectoryName = "usage"
 )
 
 // The default TCP ports.

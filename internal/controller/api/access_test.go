@@ -28,12 +28,13 @@ var permittedRoutes = map[string][]string{
 	"aot":   {"create_session", "commit_batch"},
 	"aor": {
 		"list_hosts", "get_host", "list_host_ports", "get_host_table", "get_host_difference", "get_host_connections",
-		"get_host_counters", "get_status", "list_pending_changes", "list_latency_samples", "list_tenant_usage", "get_metrics",
+		"get_host_counters", "get_status", "list_pending_changes", "list_latency_samples", "list_tenant_usage", "list_usage", "get_metrics",
 	},
 	"aort": {
 		"get_version", "list_history", "watch_history", "trace_packet", "list_tenants", "get_tenant", "get_policy",
 		"list_networks", "get_network", "list_ports", "list_rules", "get_rule", "list_groups", "list_peerings",
 		"get_tenant_enforcement", "stream_enforcement", "list_address_pools", "list_public_ips", "get_public_ip",
+		"get_usage", "get_port_usage", "list_port_usage", "list_usage_samples", "get_port_status", "get_rule_hits",
 		"search", "list_routes", "get_route", "list_virtual_ips", "get_virtual_ip",
 	},
 }
@@ -80,6 +81,8 @@ func (f *fixture) listDocumentedRoutes() []documentedRoute {
 func (f *fixture) buildRequest(route documentedRoute, tenant string) (target, body string) {
 	target = strings.NewReplacer(
 		"{tenant}", tenant,
+		"ports/{name}", "ports/"+tenant+"-port",
+		"networks/{name}", "networks/"+tenant+"-network",
 		"{name}", tenant+"-"+strings.TrimPrefix(route.ID, "get_"),
 		"{version}", fmt.Sprint(f.versions[tenant]),
 		"{host}", hostName,

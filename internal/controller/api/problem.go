@@ -14,6 +14,7 @@ import (
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/controller/replica/diagnostics"
+	"norvale.example/fabric/internal/controller/replica/usage"
 )
 
 // A problemCode is the value of client.Problem.Code. The codes of the state machine are problem codes.
@@ -27,6 +28,7 @@ const (
 	codeInternal           problemCode = "internal"
 	codeNoQuorum           problemCode = "no_quorum"
 	codeHostUnreachable    problemCode = "host_unreachable"
+	codeUsageUnavailable   problemCode = "usage_unavailable"
 	codeHistoryUnavailable problemCode = "history_unavailable"
 )
 
@@ -52,6 +54,7 @@ var statusByCode = map[problemCode]int{
 	codeInternal:                    http.StatusInternalServerError,
 	codeNoQuorum:                    http.StatusServiceUnavailable,
 	codeHistoryUnavailable:          http.StatusServiceUnavailable,
+	codeUsageUnavailable:            http.StatusServiceUnavailable,
 	codeHostUnreachable:             http.StatusServiceUnavailable,
 }
 
@@ -63,6 +66,7 @@ var sentinelCodes = []struct {
 	{consensus.ErrUnknownMember, intent.CodeNotFound},
 	{consensus.ErrInvalidMembership, intent.CodeStateConflict},
 	{historystore.ErrUnavailable, codeHistoryUnavailable},
+	{usage.ErrUnavailable, codeUsageUnavailable},
 	{replica.ErrUnknownHost, intent.CodeNotFound},
 	{diagnostics.ErrHostUnreachable, codeHostUnreachable},
 }

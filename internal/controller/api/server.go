@@ -30,6 +30,7 @@ import (
 	"norvale.example/fabric/internal/controller/replica/quarantine"
 	"norvale.example/fabric/internal/controller/replica/restore"
 	"norvale.example/fabric/internal/controller/replica/status"
+	"norvale.example/fabric/internal/controller/replica/usage"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -37,11 +38,13 @@ import (
 type Config struct {
 	// Replica must not be running yet, because NewHandler registers a handler with its peer transport.
 	Replica *replica.Replica
-	// These three read Replica.
+	// These read Replica.
 	Status      *status.Reader
 	Diagnostics *diagnostics.Client
 	Restore     *restore.Reporter
 	Quarantine  *quarantine.Monitor
+	Usage       *usage.Service
+	RuleHits    *diagnostics.RuleHitCounter
 	// Authority signs the certificates of enrolling hosts.
 	Authority           *pki.Authority
 	CertificateLifetime time.Duration

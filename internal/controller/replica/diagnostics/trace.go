@@ -115,7 +115,11 @@ func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, r
 	if isPeerUnreachable {
 		reportBlockedTunnel(actor, &trace)
 	}
-	if traced.hiddenPeerID != 0 {
+	c.checkGuest(ctx, &desired.Source, trace.Source)
+	if traced.hiddenPeerID == 0 {
+		c.checkGuest(ctx, &desired.Destination, trace.Destination)
+	} else {
+		c.checkHiddenGuest(ctx, &desired.Destination, trace.Destination)
 		hidePeerPort(trace.Source)
 		hidePeerPort(trace.Destination)
 	}

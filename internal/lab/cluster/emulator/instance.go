@@ -59,6 +59,7 @@ func startInstance(h *host, tunnelAddress netip.AddrPort) *instance {
 		Stored:               stored,
 		StoredTableTimeout:   vswitch.DefaultStoredTableTimeout,
 		Forwarder:            i,
+		Accountant:           accountant{time.Now()},
 		Logger:               h.service.logger.With("host", h.Identity.Name),
 	})
 	go i.agent.Run(i.ctx)

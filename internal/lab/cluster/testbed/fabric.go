@@ -72,12 +72,9 @@ func (f *Fabric) startController(ctx context.Context) error {
 	if _, err := host.Run(slices.Concat(f.config.InitPrefix, arguments)...); err != nil {
 		return err
 	}
-	command := slices.Concat(f.config.ControllerPrefix, []string{program, "run", "--data-directory", directory})
-	controller, err := f.testbed.StartProcess(host.Namespace, "controller", command...)
-	if err != nil {
+	if err := f.RunController(); err != nil {
 		return err
 	}
-	f.Controller = controller
 	token, err := client.ReadTokenFile(filepath.Join(directory, "admin-token"))
 	if err != nil {
 		return err
@@ -96,6 +93,13 @@ func (f *Fabric) startController(ctx context.Context) error {
 		return err
 	}
 	return Retry(ctx, func() error { return f.Client.CheckReady(ctx) })
+}
+
+// RunController starts the controller, with the state of its previous process.
+func (f *Fabric) RunController() (err error) {
+	command := []string{filepath.Join(f.config.ProgramDirectory, "fabric-controller"), "run", "--data-directory", f.getPath("controller")}
+	f.Controller, err = f.testbed.StartProcess(f.testbed.Hosts[0].Namespace, "controller", slices.Concat(f.config.ControllerPrefix, command)...)
+	return err
 }
 
 // EnrollHost registers host, and saves its credentials.
