@@ -65,7 +65,25 @@ func (c *Client) ListHistory(ctx context.Context, options HistoryOptions) ([]His
 func (c *Client) GetVersionChanges(ctx context.Context, version uint64, tenant string) (Version, error) {
 	r := transport.Request{Path: transport.BuildPath("versions", strconv.FormatUint(version, 10))}
 	r.SetParameter("tenant", tenant)
-	return transport.Call[Version](ctx, c.sender, r)
+	var changes []ResourceChange
+	for {
+		page, err := transport.Call[Version](ctx, c.sender, r)
+		if changes != nil {
+			page.Changes = append(changes, page.Changes...)
+		}
+		if err != nil || page.Next == "" {
+			return page, err
+		}
+		changes = page.Changes
+		r.SetParameter("after", page.Next)
+	}
+}
+
+// GetPastPolicy returns the resources that a tenant had at version. It fails with status 410 unless all later changes are retained.
+func (c *Client) GetPastPolicy(ctx context.Context, tenant string, version uint64) (Policy, error) {
+	r := transport.Request{Path: transport.BuildPath("tenants", tenant, "policy")}
+	r.SetParameter("version", strconv.FormatUint(version, 10))
+	return transport.Call[Policy](ctx, c.sender, r)
 }
 
 // GetVersion returns the latest committed version. A watch that starts after it shows only new changes.

@@ -210,6 +210,7 @@ type HistoryEntry struct {
 type Version struct {
 	HistoryEntry
 	Changes []ResourceChange `json:"changes" doc:"One for each resource that the version created, updated or deleted, and that the token may read."`
+	Next    string           `json:"next,omitzero" doc:"Value of the after parameter for the remaining changes of a very large version."`
 }
 
 // A ResourceChange holds a resource before and after a version, as its GET route returns it but without derived fields.

@@ -165,17 +165,25 @@ func (i *invocation) applyPolicies(input *policyInput, options client.CommitOpti
 
 // reportFirstResult precedes the plan, which a later change can have made different, empty or impossible.
 func (i *invocation) reportFirstResult(input *policyInput, options client.CommitOptions) (isRepeated bool, _ error) {
-	options.DryRun = true
-	check := client.Operation{Type: client.OperationTenantCheck, Tenant: input.set.Policies[0].Tenant}
-	result, err := i.client.CommitWithOptions(i.ctx, []client.Operation{check}, options)
-	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.OperationIndex != nil {
-		return false, nil // The check was executed, so the key has no such version.
-	}
-	if err != nil || result.DryRun {
+	result, isRepeated, err := i.findFirstResult(input.set.Policies[0].Tenant, options)
+	if !isRepeated {
 		return false, err
 	}
-	i.recordTransaction(result)
 	return true, i.finishApply(input, &policyfile.Plan{Changes: []policyfile.Change{}}, result)
+}
+
+// findFirstResult returns the version of an earlier request for tenant with the idempotency key and the fingerprint of options.
+func (i *invocation) findFirstResult(tenant string, options client.CommitOptions) (result client.TransactionResult, isRepeated bool, err error) {
+	options.DryRun = true
+	result, err = i.client.CommitWithOptions(i.ctx, []client.Operation{{Type: client.OperationTenantCheck, Tenant: tenant}}, options)
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.OperationIndex != nil {
+		return result, false, nil // The check was executed, so the key has no such version.
+	}
+	if err != nil || result.DryRun {
+		return result, false, err
+	}
+	i.recordTransaction(result)
+	return result, true, nil
 }
 
 // finishApply takes the zero result if nothing was sent.

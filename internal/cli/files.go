@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -36,8 +37,14 @@ func (i *invocation) readInputBlocking(path string, read func(fileName string, c
 }
 
 func (a *application) newExportCommand() *cobra.Command {
-	return a.newCommand("export", "Print a tenant's policy file as YAML, or as JSON with -o json", func(i *invocation) error {
-		current, err := readByTenant((*client.Client).GetPolicy)(i)
+	var version uint64
+	command := a.newCommand("export", "Print a tenant's policy file as YAML, or as JSON with -o json", func(i *invocation) error {
+		current, err := readByTenant(func(apiClient *client.Client, ctx context.Context, tenant string) (client.Policy, error) {
+			if i.flags.Changed("at-version") {
+				return apiClient.GetPastPolicy(ctx, tenant, version)
+			}
+			return apiClient.GetPolicy(ctx, tenant)
+		})(i)
 		if err != nil {
 			return err
 		}
@@ -47,6 +54,8 @@ func (a *application) newExportCommand() *cobra.Command {
 		}
 		return document.WriteYAML(i.output)
 	})
+	command.Flags().Uint64Var(&version, "at-version", 0, "print the policy as it was at this `version`")
+	return command
 }
 
 func (a *application) newTransactionCommand() *cobra.Command {

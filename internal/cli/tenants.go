@@ -34,6 +34,7 @@ func (a *application) newTenantCommand() *cobra.Command {
 		tenantTable.newGetCommand(a, "get NAME", "Show a tenant", readByName((*client.Client).GetTenant)),
 		a.newTenantCreateCommand(),
 		a.newQuotaCommand(),
+		a.newRevertCommand(),
 		newSubcommand("suspend NAME", "Stop the traffic of all present and future ports of a tenant", client.OperationTenantSuspend),
 		newSubcommand("resume NAME", "End the suspension of a tenant", client.OperationTenantResume),
 		addConfirmationFlag(newSubcommand("delete NAME", "Delete a tenant and everything that it owns", client.OperationTenantDelete,

@@ -32,6 +32,7 @@ type kind[Resource any] struct {
 // anyKind is a kind of any Resource.
 type anyKind interface {
 	decodeSection(policy *Policy, document source) error
+	addSection(policy *Policy, document *Document, origin source)
 	normalizeList(document *Document)
 	checkNetworksKept(p *tenantPlanner) error
 	planWrites(p *tenantPlanner) error

@@ -29,6 +29,8 @@ type Options struct {
 	// IsAdministrator creates missing tenants, sets limits, and creates peerings with other tenants instead of
 	// requesting them.
 	IsAdministrator bool
+	// setsLimits is the part of IsAdministrator that concerns limits.
+	setsLimits bool
 }
 
 // A planner holds what the tenants of one plan share.

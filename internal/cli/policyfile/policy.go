@@ -74,5 +74,8 @@ type source struct {
 func (s *source) newError(fieldName, format string, arguments ...any) error {
 	line := cmp.Or(s.findField(fieldName), s.node).Line
 	path := cmp.Or(strings.Trim(s.path+"."+fieldName, "."), "document")
+	if line == 0 { // The resource is not from a file.
+		return fmt.Errorf("%s: %s: %w", s.file, path, fmt.Errorf(format, arguments...))
+	}
 	return fmt.Errorf("%s:%d: %s: %w", s.file, line, path, fmt.Errorf(format, arguments...))
 }

@@ -123,8 +123,12 @@ func (s *server) listHistory(r *request) (page client.Page[client.HistoryEntry],
 }
 
 func (s *server) getVersion(r *request) (result client.Version, err error) {
-	// memoryPerValueByte covers the stored values, their decoded form and their JSON.
-	const memoryPerValueByte = 8
+	// memoryPerValueByte covers the decoded form of the stored values, and their JSON.
+	const memoryPerValueByte = 7
+	after, err := strconv.ParseUint(cmp.Or(r.getString(afterNameParameter), "0"), 10, 31)
+	if err != nil {
+		return result, newFieldProblem(afterNameParameter.name, "invalid value %.100q, expected the next value of a page", r.getString(afterNameParameter))
+	}
 	version, err := parseVersion("version", r.PathValue("version"))
 	if err != nil {
 		return result, err
@@ -143,7 +147,7 @@ func (s *server) getVersion(r *request) (result client.Version, err error) {
 	if err != nil {
 		return result, err
 	}
-	if size := int64(read.StoredSize) * memoryPerValueByte; size > smallBodySize {
+	if size := int64(read.StoredSize + min(read.StoredSize, intent.MaxChangePageSize)*memoryPerValueByte); size > smallBodySize {
 		s.finishWork(r, 0)
 		if err := r.reserveMemory(size); err != nil {
 			return result, err
@@ -152,7 +156,7 @@ func (s *server) getVersion(r *request) (result client.Version, err error) {
 			return result, err
 		}
 	}
-	return read.Format(func(id uint64) (name string) {
+	return read.Format(int(after), func(id uint64) (name string) {
 		s.Replica.ReadLocal(func(state *intent.State) { name = state.FindName(id) })
 		return name
 	})

@@ -108,6 +108,9 @@ func (s *server) getPolicy(r *request) (client.Policy, error) {
 	if err := s.beginResourceRead(r, math.MaxInt); err != nil {
 		return client.Policy{}, err
 	}
+	if r.query.Has(versionParameter.name) {
+		return s.getPastPolicy(r)
+	}
 	return readTenant(s, r, func(state *intent.State) (client.Policy, error) {
 		policy, err := state.GetPolicy(r.actor, r.PathValue("tenant"))
 		policy.ClusterID = s.clusterID

@@ -41,7 +41,7 @@ func (s *server) listPolicyRoutes() []route {
 	}, {
 		id: "get_version", method: http.MethodGet, path: "/v1/versions/{version}", roles: readers,
 		summary:    "Get the old and new values of the resources that a version changed",
-		parameters: []parameter{tenantParameter},
+		parameters: []parameter{tenantParameter, afterNameParameter},
 		handler:    newJSONHandler(s.getVersion),
 	}, {
 		id: "get_enforcement", method: http.MethodGet, path: "/v1/versions/{version}/enforcement", roles: addHostRole(readers),
@@ -106,8 +106,9 @@ func (s *server) listTenantRoutes() []route {
 		handler: newJSONHandler(s.getTenant),
 	}, {
 		id: "get_policy", method: http.MethodGet, path: "/v1/tenants/{tenant}/policy", roles: readers,
-		summary: "Get all resources of a tenant at one version",
-		handler: newJSONHandler(s.getPolicy),
+		summary:    "Get all resources of a tenant at one version",
+		parameters: []parameter{versionParameter},
+		handler:    newJSONHandler(s.getPolicy),
 	}, {
 		id: "list_groups", method: http.MethodGet, path: "/v1/tenants/{tenant}/groups", roles: readers,
 		summary:    "List a tenant's groups",

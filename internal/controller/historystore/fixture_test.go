@@ -211,7 +211,7 @@ func (r *testReplica) readVersion(version uint64, tenant string) (apitypes.Versi
 	if err != nil {
 		return apitypes.Version{}, err
 	}
-	result, err := read.Format(r.state.FindName)
+	result, err := read.Format(0, r.state.FindName)
 	slices.SortFunc(result.Changes, func(a, b apitypes.ResourceChange) int {
 		return bytes.Compare(slices.Concat(a.Before, a.After), slices.Concat(b.Before, b.After))
 	})

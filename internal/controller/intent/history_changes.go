@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -17,6 +18,9 @@ import (
 
 // workPerValueByte covers decoding the stored values and encoding them as JSON.
 const workPerValueByte Work = 40
+
+// MaxChangePageSize bounds the stored values of the changes in one result of VersionRead.Format.
+const MaxChangePageSize = 4 << 20
 
 // A VersionRead reads the changes of one version. It does not refer to its State, so it needs no lock.
 type VersionRead struct {
@@ -98,21 +102,33 @@ func (r *VersionRead) listFragments(stored history.Stored, tenantID uint64) []*s
 }
 
 // GetWork returns the work of Format. It requires Load.
-func (r *VersionRead) GetWork() Work { return Work(r.StoredSize) * workPerValueByte }
+func (r *VersionRead) GetWork() Work {
+	return Work(min(r.StoredSize, MaxChangePageSize)) * workPerValueByte
+}
 
 // Format returns the changes that the actor may see, in the order of tenants and ids. It requires Load. findName is State.FindName.
-func (r *VersionRead) Format(findName func(id uint64) string) (apitypes.Version, error) {
+// after is 0 or the Next of the previous page.
+func (r *VersionRead) Format(after int, findName func(id uint64) string) (apitypes.Version, error) {
 	result := apitypes.Version{HistoryEntry: r.entry, Changes: []apitypes.ResourceChange{}}
 	names := storedNames{r.names, findName}
+	index, size := 0, 0
 	for _, part := range r.values.Parts {
 		isSelected := r.filter.selectsAll() || part.TenantId == r.filter.tenantID
 		if isSelected && part.AreChangesTruncated {
-			return result, syntax.NewError(CodeGone, "", "the values of version %d were not retained: a tenant's exceed %d bytes", r.version, maxValueSize)
+			return result, syntax.NewError(CodeGone, "", "the values of version %d were too large to retain", r.version)
 		}
 		for _, stored := range part.Changes {
 			if !isSelected && (r.peerName == "" || stored.Kind != uint32(peeringKind.getSectionNumber())) {
 				continue
 			}
+			if size >= MaxChangePageSize {
+				result.Next = strconv.Itoa(index)
+				return result, nil
+			}
+			if index++; index <= after {
+				continue
+			}
+			size += len(stored.Before) + len(stored.After)
 			change, err := r.formatChange(stored, names)
 			if err != nil {
 				return result, syntax.NewError(CodeGone, "", "the values of version %d are unreadable: %v", r.version, err)

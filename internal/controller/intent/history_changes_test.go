@@ -3,6 +3,7 @@ package intent
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,7 @@ func (f *fixture) readVersion(version uint64, tenant string) (apitypes.Version, 
 	if err != nil {
 		return apitypes.Version{}, err
 	}
-	return read.Format(f.FindName)
+	return read.Format(0, f.FindName)
 }
 
 func (f *fixture) readChanges(version uint64) []apitypes.ResourceChange {
@@ -120,4 +121,62 @@ func TestExpiredValuesAreGone(t *testing.T) {
 	f.commit(`type: tenant_check, tenant: acme`)
 	_, err := f.readVersion(version, "")
 	requireCode(t, CodeGone, err)
+}
+
+func (f *fixture) readPastPolicy(tenant string, version uint64) (policy apitypes.Policy, err error) {
+	rewind, err := f.NewRewind(f.actor, tenant, version)
+	if err == nil {
+		err = rewind.Load(f.t.Context(), nil)
+	}
+	if err != nil {
+		return policy, err
+	}
+	return rewind.FormatPolicy()
+}
+
+func TestPastPolicyNeedsEveryLaterValue(t *testing.T) {
+	f := newFixture(t)
+	version := f.commit(`type: tenant_create, tenant: later`).Version
+	_, err := f.readPastPolicy("later", version-1)
+	requireCode(t, CodeNotFound, err)
+	_, err = f.createTenantActor("globex").readPastPolicy("acme", version)
+	requireCode(t, CodeNotFound, err)
+
+	regrouped := f.commit(regroupPort).Version
+	f.commit(`type: port_delete, tenant: acme, name: p1`)
+	f.valueHistory.DiscardThrough(regrouped)
+	_, err = f.readPastPolicy("acme", version)
+	require.Contains(t, requireCode(t, CodeGone, err).Message, fmt.Sprintf("the values of version %d have expired", regrouped))
+	f.DiscardHistoryThrough(regrouped)
+	_, err = f.readPastPolicy("acme", version)
+	requireCode(t, CodeGone, err)
+	policy, err := f.readPastPolicy("acme", regrouped)
+	require.NoError(t, err)
+	require.Len(t, policy.Ports, 1)
+	_, err = f.readPastPolicy("initech", version)
+	require.NoError(t, err, "an unchanged tenant needs no history")
+}
+
+func TestLargeVersionIsReadInPages(t *testing.T) {
+	f, portCount := newFixture(t), MaxChangePageSize/3000
+	var operations []string
+	labels := ""
+	for index := range 15 {
+		labels += fmt.Sprintf("key%d: %s, ", index, strings.Repeat("x", 250))
+	}
+	for index := range portCount {
+		operations = append(operations, fmt.Sprintf(`type: port_create, tenant: initech, port: {name: p%d, network: web, labels: {%s}}`, index, labels))
+	}
+	version := f.commit(operations...).Version
+	read, err := f.NewVersionRead(f.actor, version, "")
+	require.NoError(t, err)
+	require.NoError(t, read.Load(nil))
+	first, err := read.Format(0, f.FindName)
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprint(len(first.Changes)), first.Next)
+	second, err := read.Format(len(first.Changes), f.FindName)
+	require.NoError(t, err)
+	require.Empty(t, second.Next)
+	require.Len(t, second.Changes, portCount-len(first.Changes))
+	require.Equal(t, fmt.Sprint("p", len(first.Changes)), second.Changes[0].Name)
 }

@@ -12,8 +12,13 @@ import (
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
-// maxValueSize bounds the old and new values that one version stores for one tenant.
-const maxValueSize = 4 << 20
+// getMaxValueSize bounds the old and new values that one version stores for one tenant.
+func (s *State) getMaxValueSize() int {
+	if s.HasLevel(Level4) {
+		return 16 << 20
+	}
+	return 4 << 20
+}
 
 var namesFieldNumber = record.GetFieldNumber(new(storedpb.HistoryEntry), "names")
 
@@ -24,7 +29,7 @@ func (t *transaction) encodeValues() *storedpb.HistoryEntry {
 	for _, write := range t.writes {
 		part := builder.GetPart(write.tenantID)
 		part.DeletesTenant = write.tenantID != 0 && t.fork == nil && t.tenantsByID[write.tenantID] == nil
-		if sizes[write.tenantID] > maxValueSize {
+		if sizes[write.tenantID] > t.getMaxValueSize() {
 			part.AreChangesTruncated = true
 			continue
 		}
@@ -235,6 +240,6 @@ func (k *recordKind[R]) addReferences(names *nameEncoder, value any) {
 	}
 }
 
-func (k *recordKind[R]) formatStoredValue(names storedNames, viewer Actor, value any) (name string, resource any) {
+func (k *recordKind[R]) formatStoredValue(names nameResolver, viewer Actor, value any) (name string, resource any) {
 	return k.formatValue(names, viewer, value.(*R))
 }

@@ -102,7 +102,7 @@ type kindDescriptor interface {
 	appendValue(buffer []byte, value any, messages *record.MessageBuffers) []byte
 	decodeValue(encoded []byte) (any, error)
 	addReferences(names *nameEncoder, value any)
-	formatStoredValue(names storedNames, viewer Actor, value any) (name string, resource any)
+	formatStoredValue(names nameResolver, viewer Actor, value any) (name string, resource any)
 	deleteOwned(t *transaction)
 }
 
