@@ -78,6 +78,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&config.HasDedicatedMachines, "dedicated-machines", false,
 		"run only the API client on the first machine, and only a replica on each of the next")
 	flags.StringVar(&config.SecretFile, "secret-file", "", "file with a secret that all shards share")
+	flags.StringVar(&config.ExternalFaultFile, "external-fault", "", "JSON file on shard 0 that describes, by the end of the replay, a fault of whole machines")
 	requireFlags(command, "workload", "output-directory")
 	return command
 }

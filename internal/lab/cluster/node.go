@@ -26,7 +26,8 @@ const logTailSize = 3000
 type Node struct {
 	Name, Directory, LogFile string
 	// IsLocal is false if the node runs on another shard.
-	IsLocal bool
+	IsLocal    bool
+	ShardIndex int
 	// Program, Arguments and Environment apply to the next Start. Environment overrides this
 	// process's variables.
 	Program                string

@@ -81,7 +81,8 @@ func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
 		StreamAddress:     cluster.layout.getStreamAddress(index),
 		MonitoringAddress: netip.AddrPortFrom(cluster.layout.block.GetAddress(index), monitoringPort),
 	}
-	replica.IsLocal = cluster.layout.getReplicaShard(index) == cluster.config.ShardIndex
+	replica.ShardIndex = cluster.layout.getReplicaShard(index)
+	replica.IsLocal = replica.ShardIndex == cluster.config.ShardIndex
 	replica.URL = "https://" + replica.APIAddress.String()
 	replica.Arguments = append([]string{
 		"run", "--data-directory", replica.DataDirectory, "--monitoring-address", replica.MonitoringAddress.String(),

@@ -114,7 +114,8 @@ func (cluster *Cluster) defineSwitch(host HostConfig) (err error) {
 		SyntheticAddress:     netip.AddrPortFrom(loopbackIP, syntheticPort),
 		SyntheticPeerAddress: cmp.Or(host.SyntheticPeerAddress, netip.AddrPortFrom(loopbackIP, syntheticPeerPort)),
 	}
-	s.Name, s.IsLocal = host.Name, cluster.layout.getHostShard(index) == cluster.config.ShardIndex
+	s.Name, s.ShardIndex = host.Name, cluster.layout.getHostShard(index)
+	s.IsLocal = s.ShardIndex == cluster.config.ShardIndex
 	s.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", cluster.config.SwitchProcessorCount)}
 	if host.ObserveSyncs {
 		s.launcher = cluster.observedLauncher

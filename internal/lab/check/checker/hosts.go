@@ -52,7 +52,7 @@ func (c *checker) indexHosts() {
 		for _, o := range outages {
 			if o.Condition == history.ConditionDown {
 				h.forwardingOutages = append(h.forwardingOutages, history.Interval{Start: o.possible.Start, End: h.getFirstTableTime(&o)})
-			} else if o.Condition == history.ConditionPaused || o.Scope == workload.ScopeAll {
+			} else if o.Condition == history.ConditionPaused || o.Condition == history.ConditionLosingPackets || o.Scope == workload.ScopeAll {
 				h.forwardingOutages = append(h.forwardingOutages, o.possible)
 			}
 		}

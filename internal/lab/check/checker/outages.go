@@ -28,7 +28,7 @@ func (c *checker) listOutages(isReplica bool, nodeCount int) [][]outage {
 			o := &outages[fault.Node][index]
 			isProcessState := o.Condition == history.ConditionPaused || o.Condition == history.ConditionNotReading
 			isKilled := fault.Active && fault.Condition == history.ConditionDown && isProcessState
-			if o.possible.End == never && (isKilled || !fault.Active && fault.Condition == o.Condition) {
+			if o.possible.End == never && (isKilled || !fault.Active && fault.Condition == o.Condition && fault.IsExternal == o.IsExternal) {
 				o.possible.End, o.certain.End, o.disk = fault.End, fault.Start, fault.Disk
 			}
 		}
@@ -50,7 +50,12 @@ func (c *checker) listOutages(isReplica bool, nodeCount int) [][]outage {
 
 // blocksControl reports whether o keeps its node from exchanging messages with the replicas.
 func (o *outage) blocksControl() bool {
-	return o.Condition != history.ConditionDiskFull && o.Condition != history.ConditionDiskSlow && o.Condition != history.ConditionClockOffset
+	return o.Condition != history.ConditionDiskFull && o.Condition != history.ConditionDiskSlow && o.affectsQuorum()
+}
+
+// affectsQuorum reports whether o may keep a voter from taking part in a commit.
+func (o *outage) affectsQuorum() bool {
+	return o.Condition != history.ConditionClockOffset && o.Condition != history.ConditionLosingPackets
 }
 
 // blocksDeltas reports whether o keeps a switch from receiving anything. One that stops reading still
@@ -100,7 +105,7 @@ func (c *checker) indexReplicas() {
 			// The process needs time to start. A commit shows that a quorum is serving again.
 			interval.End += min(c.getCommitDelay(interval.End), c.getRestartBound())
 		}
-		return interval, o.Condition != history.ConditionClockOffset, o.hasDamagedDisk()
+		return interval, o.affectsQuorum(), o.hasDamagedDisk()
 	})
 }
 

@@ -214,6 +214,8 @@ const (
 	ConditionDiskSlow    Condition = "disk_slow"
 	ConditionDiskFull    Condition = "disk_full"
 	ConditionClockOffset Condition = "clock_offset"
+	// ConditionLosingPackets excuses undelivered packets of tenants, and no delay of a change.
+	ConditionLosingPackets Condition = "losing_packets"
 )
 
 // A Fault is the start or the end of a condition on one node. Its Interval brackets the lab's action.
@@ -228,6 +230,8 @@ type Fault struct {
 	Scope     string    `json:"scope,omitempty"`      // As in workload.Event, when a partition starts.
 	Direction string    `json:"direction,omitempty"`  // As in workload.Event, when a partition starts.
 	Disk      string    `json:"disk,omitempty"`       // As in workload.Event, when ConditionDown ends.
+	// IsExternal means that the lab did not cause the fault, which can therefore overlap one of the workload.
+	IsExternal bool `json:"is_external,omitempty"`
 }
 
 // AllHosts is the SocketOverflow.Host of a socket that carries the packets of many hosts.

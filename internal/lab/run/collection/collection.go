@@ -24,8 +24,9 @@ const headerTimeout = time.Minute
 
 // A Collector receives the histories of shards 1 and above.
 type Collector struct {
-	server    http.Server
-	directory string
+	server     http.Server
+	directory  string
+	shardCount int
 	// waiting delays the responses until shard 0 has ended its run, so that no shard begins its next run earlier.
 	waiting chan struct{}
 
@@ -60,7 +61,9 @@ func Listen(address netip.AddrPort, config *tls.Config, outputDirectory string, 
 	if err != nil {
 		return nil, err
 	}
-	c := &Collector{directory: outputDirectory, waiting: make(chan struct{}), missingShards: map[int]bool{}, completed: make(chan struct{})}
+	c := &Collector{
+		directory: outputDirectory, shardCount: shardCount, waiting: make(chan struct{}), missingShards: map[int]bool{}, completed: make(chan struct{}),
+	}
 	routes := http.NewServeMux()
 	for shardIndex := 1; shardIndex < shardCount; shardIndex++ {
 		c.missingShards[shardIndex] = true
@@ -96,13 +99,32 @@ func (c *Collector) storeFile(shardIndex int, name string, content io.Reader) er
 	if err = errors.Join(err, file.Close()); err != nil || name != history.ShardFiles[len(history.ShardFiles)-1] {
 		return err
 	}
+	c.markComplete(shardIndex)
+	return nil
+}
+
+// ReplaceLostShards stores an empty history for each of the shards whose processes have died.
+func (c *Collector) ReplaceLostShards(shardIndexes []int) error {
+	for _, index := range shardIndexes {
+		writer, err := history.Create(getShardDirectory(c.directory, index), index, nil)
+		if err != nil {
+			return err
+		}
+		if err := writer.Close(history.Manifest{ShardCount: c.shardCount}); err != nil {
+			return err
+		}
+		c.markComplete(index)
+	}
+	return nil
+}
+
+func (c *Collector) markComplete(shardIndex int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.missingShards[shardIndex] && len(c.missingShards) == 1 {
 		close(c.completed)
 	}
 	delete(c.missingShards, shardIndex)
-	return nil
 }
 
 // Wait returns when every shard has sent its history and received the response.

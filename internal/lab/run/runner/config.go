@@ -47,6 +47,8 @@ type Config struct {
 	HasDedicatedMachines bool
 	// SecretFile authenticates the shards to each other. Without it, knowing the workload suffices.
 	SecretFile string
+	// ExternalFaultFile, if set, must hold an externalFault on shard 0 by the end of the replay.
+	ExternalFaultFile string
 
 	// Progress receives a line for each stage, and every few seconds. It may be nil.
 	Progress io.Writer
@@ -75,6 +77,9 @@ func (config *Config) complete() (err error) {
 	}
 	if config.NeedsNamespace() && len(config.Addresses) > 0 {
 		return errors.New("jitter and loss need a single machine")
+	}
+	if config.ExternalFaultFile != "" && len(config.Addresses) == 0 {
+		return errors.New("an external fault needs several machines")
 	}
 	if config.ProgramDirectory == "" {
 		config.ProgramDirectory, err = cluster.GetDefaultProgramDirectory()

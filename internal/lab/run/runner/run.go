@@ -61,6 +61,8 @@ type run struct {
 	link      *impairment.Link // Nil without an impairment.
 	// changes is nil except on shard 0.
 	changes *changes.Driver
+	// initialLeader is nil except on shard 0 of a run with an external fault.
+	initialLeader *cluster.Replica
 
 	// abort cancels the run's context. cleanups run in reverse order when the run ends.
 	abort    context.CancelCauseFunc
@@ -92,10 +94,10 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 		return err
 	}
 	startupTimer := time.AfterFunc(startupTimeout, func() { r.abort(fmt.Errorf("start-up took more than %s", startupTimeout)) })
-	err = runStages(ctx, r.prepareImpairment, r.connectShards, r.prepareReplay)
+	err = runStages(ctx, r.prepareImpairment, r.connectShards, r.prepareReplay, r.findInitialLeader)
 	startupTimer.Stop()
 	if err == nil {
-		if err = runStages(ctx, r.replayWithImpairment, r.recordFinalState); err != nil {
+		if err = runStages(ctx, r.replayWithImpairment, r.recordExternalFault, r.recordFinalState); err != nil {
 			err = fmt.Errorf("%w: %w", ErrAborted, err)
 		}
 	}
