@@ -72,7 +72,9 @@ func (c *checker) checkCriteria(changes changeTimes) {
 	checkDuration("the latency of the slowest apply", r.ApplyLatency.Max, criteria.MaxApplyLatency)
 	checkCriterion(criteria.MaxReplicaGrowth > 0, r.ReplicaGrowth <= criteria.MaxReplicaGrowth,
 		"the growth of a replica in MiB", r.ReplicaGrowth, criteria.MaxReplicaGrowth)
-	checkCriterion(criteria.NoElections, r.ElectionCount == 0, "the number of elections", r.ElectionCount, 0)
+	// The workload's limit cannot foresee an external fault of the leader.
+	hasLostLeader := slices.ContainsFunc(slices.Concat(c.replicas.outages...), func(o outage) bool { return o.IsExternal && o.WasLeader && o.blocksControl() })
+	checkCriterion(criteria.NoElections && !hasLostLeader, r.ElectionCount == 0, "the number of elections", r.ElectionCount, 0)
 	checkCriterion(criteria.NoFailedChanges, r.FailedChangeCount == 0, "the number of failed changes", r.FailedChangeCount, 0)
 	checkCriterion(criteria.NoRefusedAttempts, r.RefusedAttemptCount == 0, "the number of refused attempts", r.RefusedAttemptCount, 0)
 	checkCriterion(criteria.NoProbeLoss, probeLossCount == 0, "the number of lost probe packets", probeLossCount, 0)

@@ -202,6 +202,19 @@ func (h *hostHistory) findReplica(at time.Duration) int {
 	return unknownReplica
 }
 
+// getWriteOutage returns an upper bound of the time without a commit that the leader's outage o caused.
+func (c *checker) getWriteOutage(o *outage) (duration time.Duration) {
+	if !o.IsExternal {
+		return o.End - o.Start + c.getCommitDelay(o.End)
+	}
+	// An external action can take seconds, so every instant of it is tried as the start of the fault.
+	const step = 20 * time.Millisecond
+	for at := o.Start; at < o.End+step; at += step {
+		duration = max(duration, step+c.getCommitDelay(at))
+	}
+	return duration
+}
+
 func (c *checker) measureWriteOutages() {
 	for _, o := range slices.Concat(c.replicas.outages...) {
 		if !o.WasLeader || !o.blocksControl() || slices.ContainsFunc(c.replicas.certainLosses, o.possible.Overlaps) {
@@ -211,7 +224,7 @@ func (c *checker) measureWriteOutages() {
 		if o.Condition == history.ConditionDown {
 			figure = &c.report.MaxWriteOutage
 		}
-		*figure = max(*figure, workload.ToMilliseconds(o.End-o.Start+c.getCommitDelay(o.End)))
+		*figure = max(*figure, workload.ToMilliseconds(c.getWriteOutage(&o)))
 	}
 	for _, loss := range c.replicas.certainLosses {
 		// Nothing commits without a quorum, so the first version saved after it returns is a new one.
