@@ -84,7 +84,7 @@ type host struct {
 	work
 }
 
-type work struct{ handshakeCount, resyncCount, byteCount int }
+type work struct{ dialCount, handshakeCount, resyncCount, byteCount int }
 
 func startFleet(t *testing.T) *fleet { return startFleetWithRelays(t, 0) }
 
@@ -234,6 +234,7 @@ func (h *host) newTLSConfig() (*tls.Config, error) {
 }
 
 func (h *host) Dial(ctx context.Context, address string, options tcp.DialOptions) (tcp.Conn, error) {
+	h.update(func() { h.dialCount++ })
 	socket, err := h.Network.Dial(ctx, address, options)
 	if err != nil {
 		return nil, err

@@ -164,7 +164,7 @@ func (t *Tracker) encodeBroadcast(report *Report) []byte {
 	condition := t.streams[localSource].Condition
 	report.IsLagging, report.StreamCapacity = condition.IsLagging, uint32(condition.StreamCapacity)
 	report.IsStopping, report.DeliveryDelayMicroseconds = condition.IsStopping, uint32(condition.DeliveryDelay.Microseconds())
-	report.CongestedNetworkIds = condition.CongestedNetworkIDs
+	report.CongestedNetworkIds, report.AreRelaysLagging = condition.CongestedNetworkIDs, condition.AreRelaysLagging
 	t.setAnchor(report)
 	return report.encode()
 }

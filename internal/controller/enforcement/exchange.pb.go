@@ -171,8 +171,10 @@ type Report struct {
 	// In a broadcast: the sender hands its switches over, and the mean time that its recent deltas spent in queues, or 0.
 	IsStopping                bool   `protobuf:"varint,19,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	DeliveryDelayMicroseconds uint32 `protobuf:"varint,20,opt,name=delivery_delay_microseconds,json=deliveryDelayMicroseconds,proto3" json:"delivery_delay_microseconds,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// In a voter's broadcast: the relays that lag have more switches than the others can take.
+	AreRelaysLagging bool `protobuf:"varint,21,opt,name=are_relays_lagging,json=areRelaysLagging,proto3" json:"are_relays_lagging,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -343,6 +345,13 @@ func (x *Report) GetDeliveryDelayMicroseconds() uint32 {
 		return x.DeliveryDelayMicroseconds
 	}
 	return 0
+}
+
+func (x *Report) GetAreRelaysLagging() bool {
+	if x != nil {
+		return x.AreRelaysLagging
+	}
+	return false
 }
 
 // A Refutation says that the host enrolled again with version, which declares that its process of that time has stopped.
@@ -977,7 +986,7 @@ var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescrip
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
-	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xee\x06\n" +
+	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\x9c\a\n" +
 	"\x06Report\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\x12\x1a\n" +
@@ -1002,7 +1011,8 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\vrefutations\x18\x12 \x03(\v2\x1e.fabric.enforcement.RefutationR\vrefutations\x12\x1f\n" +
 	"\vis_stopping\x18\x13 \x01(\bR\n" +
 	"isStopping\x12>\n" +
-	"\x1bdelivery_delay_microseconds\x18\x14 \x01(\rR\x19deliveryDelayMicroseconds\"^\n" +
+	"\x1bdelivery_delay_microseconds\x18\x14 \x01(\rR\x19deliveryDelayMicroseconds\x12,\n" +
+	"\x12are_relays_lagging\x18\x15 \x01(\bR\x10areRelaysLagging\"^\n" +
 	"\n" +
 	"Refutation\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x1d\n" +

@@ -23,6 +23,8 @@ func (table *streamTable) getSilence(now time.Time) (withoutReports, withoutAckn
 // A Condition is what a replica reports about itself.
 type Condition struct {
 	IsLagging, IsStopping bool
+	// AreRelaysLagging is a voter's judgment of the relays' own reports. The leader does not forward it.
+	AreRelaysLagging bool
 	// StreamCapacity is the most streams that other replicas should redirect to it, or 0 if that is unknown.
 	StreamCapacity int
 	// DeliveryDelay is the mean time that its recent deltas spent in queues, or 0 if that is unknown.

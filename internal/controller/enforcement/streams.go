@@ -85,11 +85,7 @@ func (t *Tracker) RemoveStreams(hostID uint64) {
 func (t *Tracker) GetStream(hostID uint64) (stream *Stream, replicaName string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return selectStream(t.iterateActiveTables(), hostID)
-}
-
-func selectStream(tables iter.Seq2[string, *streamTable], hostID uint64) (stream *Stream, replicaName string) {
-	for name, table := range tables {
+	for name, table := range t.iterateActiveTables() {
 		if candidate := table.byHostID[hostID]; candidate.GetState() > stream.GetState() {
 			stream, replicaName = candidate, name
 		}
@@ -107,12 +103,28 @@ func (t *Tracker) NewStreamLookup(lookupCount int) func(hostID uint64) (stream *
 		return t.GetStream
 	}
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	copies := map[string]*streamTable{}
+	copies := map[string]map[uint64]*Stream{}
 	for name, table := range t.iterateActiveTables() {
-		copies[name] = &streamTable{byHostID: maps.Clone(table.byHostID)}
+		copies[name] = maps.Clone(table.byHostID)
 	}
-	return func(hostID uint64) (*Stream, string) { return selectStream(maps.All(copies), hostID) }
+	t.mutex.Unlock()
+	// One merged map makes a lookup independent of the number of replicas.
+	type heldStream struct {
+		stream      *Stream
+		replicaName string
+	}
+	merged := make(map[uint64]heldStream, lookupCount)
+	for name, streams := range copies {
+		for hostID, stream := range streams {
+			if stream.State > merged[hostID].stream.GetState() {
+				merged[hostID] = heldStream{stream, name}
+			}
+		}
+	}
+	return func(hostID uint64) (*Stream, string) {
+		held := merged[hostID]
+		return held.stream, held.replicaName
+	}
 }
 
 // ListStreams returns every stream of a host, by the name of the replica that holds it.
@@ -174,6 +186,7 @@ func (t *Tracker) mergeDirectStreams(replicaName string, report *Report) {
 	t.mergeStreams(source, report.Streams, report.Complete)
 	if isBroadcast := report.QueryId == 0 && report.ReplyId == 0 && report.MissingVersion == 0 && report.Page == nil; isBroadcast {
 		t.streams[source].Condition = decodeCondition(report, report.CongestedNetworkIds)
+		t.streams[source].AreRelaysLagging = report.AreRelaysLagging
 	}
 	if report.Complete || !wasActive {
 		streams := slices.Collect(maps.Values(t.streams[source].byHostID))

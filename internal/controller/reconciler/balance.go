@@ -122,12 +122,3 @@ func (s *session) GetOrigin() (previousAddress string, helloTime time.Time) {
 
 // IsClosed implements placement.Stream.
 func (s *session) IsClosed() bool { return s.ctx.Err() != nil }
-
-func countRelays(loads map[string]enforcement.Load) (count int) {
-	for _, load := range loads {
-		if load.IsRelay {
-			count++
-		}
-	}
-	return count
-}

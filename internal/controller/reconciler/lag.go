@@ -20,35 +20,91 @@ const (
 
 // getFailoverDelay weighs a stall against the cost of moving a replica's switches. All replicas have about equally many.
 func (r *Reconciler) getFailoverDelay() time.Duration {
-	return min(time.Duration(max(0, r.acceptor.CountStreams()-maxUndelayedStreamCount))*failoverDelayPerStream, maxFailoverDelay)
+	return computeFailoverDelay(r.acceptor.CountStreams())
+}
+
+func computeFailoverDelay(streamCount int) time.Duration {
+	return min(time.Duration(max(0, streamCount-maxUndelayedStreamCount))*failoverDelayPerStream, maxFailoverDelay)
 }
 
 func (r *Reconciler) hasLagged() bool {
 	return r.acceptor.HasLagged(lagMemoryFactor * r.getFailoverDelay())
 }
 
-// IsClusterLagging reports whether this replica has a leader, and lags together with all replicas that it hears.
+// IsClusterLagging reports whether this replica lags, and its switches would gain nothing by asking the others.
 func (r *Reconciler) IsClusterLagging() bool { return r.isClusterLagging.Load() }
 
-// updateLag decides whether this replica's switches should stay although it lags. Without a leader they must ask the other
-// replicas, which need their commit proofs.
+// updateLag decides whether this replica's switches should stay although it lags.
 func (r *Reconciler) updateLag() {
-	hasLagged, peerCount := r.hasLagged(), 0
+	hasLagged, loads := r.hasLagged(), r.config.Tracker.ListLoads(time.Now().Add(-r.getFailoverDelay()))
+	isRelay := loads[enforcement.LocalReplica].IsRelay
+	delete(loads, enforcement.LocalReplica)
 	r.config.Tracker.SetCondition(enforcement.Condition{
 		IsLagging: hasLagged, IsStopping: r.isStopping.Load(), StreamCapacity: r.getStreamCapacity(),
-		DeliveryDelay: r.balance.deliveryDelay, CongestedNetworkIDs: r.listCongestedNetworks(),
+		DeliveryDelay: r.balance.deliveryDelay, CongestedNetworkIDs: r.listCongestedNetworks(), AreRelaysLagging: !isRelay && areRelaysLagging(loads),
 	})
 	r.relayCongestion.Store(new(r.config.Tracker.FindCongestedNetworks()))
-	isShared := hasLagged && !r.isIsolated.Load()
-	if isShared {
-		loads := r.config.Tracker.ListLoads(time.Now().Add(-r.getFailoverDelay()))
-		// The load that several relays cannot carry would only overload the voters too.
-		ignoresVoters := loads[enforcement.LocalReplica].IsRelay && countRelays(loads) > 1
-		for name, load := range loads {
-			if name != enforcement.LocalReplica && (load.IsRelay || !ignoresVoters) {
-				isShared, peerCount = isShared && load.IsLagging, peerCount+1
-			}
+	if !hasLagged || r.config.Source.HasLeader() {
+		r.leaderLossTime = time.Time{}
+	} else if r.leaderLossTime.IsZero() {
+		r.leaderLossTime = time.Now()
+	}
+	switch {
+	case !hasLagged || r.isIsolated.Load():
+		r.isClusterLagging.Store(false)
+	case isRelay:
+		r.isClusterLagging.Store(isRelayLagShared(loads, r.leaderLossTime))
+	default: // Without a leader, a voter's switches must ask the other replicas, which need their commit proofs.
+		r.isClusterLagging.Store(isLagSharedByAll(loads) && r.leaderLossTime.IsZero())
+	}
+}
+
+func isLagSharedByAll(peers map[string]enforcement.Load) bool {
+	for _, load := range peers {
+		if !load.IsLagging {
+			return false
 		}
 	}
-	r.isClusterLagging.Store(isShared && peerCount > 0 && r.config.Source.HasLeader())
+	return len(peers) > 0
+}
+
+// isRelayLagShared reports whether all voters among a relay's peers lag, or most of them say that the relays do. What it knows
+// of the other relays comes from the leader, and is outdated exactly when the leader's messages are late.
+//
+// If all voters lag, it needs no leader, because it passes its switches' commit proofs on. If only the relays have lost the leader,
+// the switches wait for as long as their move would keep the voters busy.
+func isRelayLagShared(peers map[string]enforcement.Load, leaderLossTime time.Time) bool {
+	voters, confirmationCount, streamCount := map[string]enforcement.Load{}, 0, 0
+	for name, load := range peers {
+		streamCount += load.StreamCount
+		if !load.IsRelay {
+			voters[name] = load
+		}
+		if load.AreRelaysLagging {
+			confirmationCount++
+		}
+	}
+	if isLagSharedByAll(voters) {
+		return true
+	}
+	return 2*confirmationCount > len(voters) &&
+		(leaderLossTime.IsZero() || time.Since(leaderLossTime) < lagMemoryFactor*computeFailoverDelay(streamCount/len(voters)))
+}
+
+// areRelaysLagging reports whether the relays that lag have more switches than the others can take. Each can take as many as
+// their mean, and at least maxUndelayedStreamCount. A load that several relays cannot carry would only overload the voters too.
+func areRelaysLagging(peers map[string]enforcement.Load) bool {
+	var relayCount, currentCount, streamCount, laggingStreamCount int
+	for _, load := range peers {
+		if !load.IsRelay {
+			continue
+		}
+		relayCount, streamCount = relayCount+1, streamCount+load.StreamCount
+		if load.IsLagging {
+			laggingStreamCount += load.StreamCount
+		} else {
+			currentCount++
+		}
+	}
+	return relayCount > 1 && laggingStreamCount >= currentCount*max(streamCount/relayCount, maxUndelayedStreamCount)
 }

@@ -12,7 +12,7 @@ import (
 // counter, so a response that is requested after another has arrived has a higher sequence number, on any stream.
 
 // maxOverlapDuration is how long a stream can count as connected after its switch has left. Failovers therefore cause no
-// calls between replicas.
+// calls between replicas, unless the reports are late.
 const maxOverlapDuration = emptyDeltaInterval + emptyDeltaJitter + unresponsiveAge
 
 // maxProbeDelay bounds the random delay of a probe through another replica.
@@ -65,7 +65,7 @@ func (r *Reconciler) selectMemoryCloneProbe(hostID uint64, streams map[string]*e
 	if s == nil || history == nil {
 		return nil, nil
 	}
-	if name, exists := history.findLastingOverlap(s.processID, streams); exists {
+	if name, exists := history.findLastingOverlap(s.processID, streams); exists && r.remoteProbes.memory.Allow() {
 		replicaNames = []string{enforcement.LocalReplica, name, enforcement.LocalReplica}
 	} else if history.hasReplacedOwnStream {
 		replicaNames = []string{enforcement.LocalReplica}

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
@@ -29,7 +32,18 @@ const (
 	probeTimeout         = time.Second
 	// maxProcessCount is the number of consecutive processes that a history remembers.
 	maxProcessCount = 8
+	// A probe through another replica costs both a TLS handshake. When reports are late, every switch that has moved seems to
+	// need one, and without a limit the probes would delay the reports further (journal/relay-overload.md).
+	maxRemoteProbeRate  = 25
+	maxRemoteProbeBurst = 50
 )
+
+// remoteProbeLimiters has one limiter for each kind of clone, so that false alarms of one delay no detection of the other.
+type remoteProbeLimiters struct{ process, memory *rate.Limiter }
+
+func newRemoteProbeLimiters() remoteProbeLimiters {
+	return remoteProbeLimiters{rate.NewLimiter(maxRemoteProbeRate, maxRemoteProbeBurst), rate.NewLimiter(maxRemoteProbeRate, maxRemoteProbeBurst)}
+}
 
 // A processHistory holds what this replica has seen of one machine's switch processes. Its shard's mutex guards it.
 type processHistory struct {
@@ -199,6 +213,8 @@ func (r *Reconciler) runProcessChecks(ctx context.Context) {
 		for d := range r.lockEachShard() {
 			hostIDs = d.takeHostsToCheck(hostIDs, count%fullCheckPeriod == 0)
 		}
+		// Each host has the same chance of a limited probe.
+		rand.Shuffle(len(hostIDs), func(i, j int) { hostIDs[i], hostIDs[j] = hostIDs[j], hostIDs[i] })
 		for _, hostID := range hostIDs {
 			r.checkProcesses(hostID, &probes)
 		}
@@ -261,6 +277,9 @@ func (r *Reconciler) compareProcess(remote *enforcement.Stream) *session {
 func (r *Reconciler) probeProcesses(s *session, replicaName string, remoteProcessID uint64) {
 	defer s.isProbing.Store(false)
 	for index, name := range []string{enforcement.LocalReplica, replicaName, enforcement.LocalReplica} {
+		if name != enforcement.LocalReplica && !r.remoteProbes.process.Allow() {
+			return
+		}
 		requestTime := time.Now()
 		response, err := s.queryProcess(name)
 		if index == 0 && errors.Is(err, context.DeadlineExceeded) {

@@ -137,7 +137,10 @@ type Reconciler struct {
 	// hasCompleteReports is set once Source.HasCompleteReports has returned true.
 	hasCompleteReports atomic.Bool
 
-	balance balanceState
+	balance      balanceState
+	remoteProbes remoteProbeLimiters
+	// leaderLossTime is zero unless the replica lags without a leader. Only updateLag uses it.
+	leaderLossTime time.Time
 
 	mutex    sync.Mutex          // Guards standbys.
 	standbys map[uint64]*session // By host id: the connection that awaits a Hello.
@@ -155,6 +158,7 @@ func New(config Config) *Reconciler {
 		planner:         resync.NewPlanner(),
 		resyncTransfers: resync.NewBudget(),
 		targetReaders:   semaphore.NewWeighted(maxTargetReaderCount),
+		remoteProbes:    newRemoteProbeLimiters(),
 		chunkPermits:    newChunkPermits(),
 		store:           logStore{logs: updatelog.Store{}, loads: loadTable{}, backlog: backlog{sizes: map[uint64]int{}}},
 		standbys:        map[uint64]*session{},

@@ -85,7 +85,14 @@ func (s targetSource) WaitCurrent(ctx context.Context) error {
 	return s.waitForRaise(ctx)
 }
 
-func (s targetSource) HasLeader() bool { return s.node.GetStatus().Leader != "" }
+// relayLeaderTimeout covers several of the leader's heartbeats and reports.
+const relayLeaderTimeout = 500 * time.Millisecond
+
+// HasLeader checks a relay's contact with the leader, because Raft lets only a voter forget a silent one.
+func (s targetSource) HasLeader() bool {
+	leader := s.node.GetStatus().Leader
+	return leader != "" && (!s.IsRelay() || time.Since(s.transport.GetContactTime(leader)) < relayLeaderTimeout)
+}
 
 func (s targetSource) GetConfirmedTime() time.Time { return s.node.GetConfirmedTime() }
 

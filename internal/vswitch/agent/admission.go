@@ -74,6 +74,7 @@ func (a *Agent) completeHandshake(s *stream, isStandby bool) error {
 func (s *replicaSet) recordStatus(current *stream, status *protocol.AdmissionStatus) {
 	now := time.Now()
 	current.recordAnswer(now)
+	s.recordDecline(current)
 	current.isDeferred, current.isWaiting, current.hasWaited = status.IsDeferred, !status.IsAdmitted, true
 	current.deadline = now.Add(protocol.DeferralTimeout)
 	switch {

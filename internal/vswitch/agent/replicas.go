@@ -89,6 +89,7 @@ type replicaSet struct {
 	extendedHedgeDelay time.Duration
 	isStatic           bool
 	memberCount        int // 0 until a replica has listed the members.
+	pacingState
 	standbyState
 	redirectState
 }
@@ -180,7 +181,7 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 		return nil
 	}
 	if s.deferStandby(selected, now) {
-		s.scheduleAttempt(hedgeDelay)
+		s.scheduleAttempt(2 * s.getDialInterval(now))
 		return s.standby
 	}
 	selected.stream = s.takeStandby(selected)
@@ -189,7 +190,7 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 	}
 	selected.stream.deadline = now.Add(dialTimeout)
 	s.preferred = nil
-	s.scheduleAttempt(dialInterval)
+	s.scheduleAttempt(s.getDialInterval(now))
 	return selected.stream
 }
 
@@ -206,7 +207,7 @@ func (s *replicaSet) getAvailableTime(target *replica) time.Time {
 	case !target.isMember && target != s.preferred && formerMemberTime.After(target.getRetryTime()):
 		return formerMemberTime
 	default:
-		return target.getRetryTime()
+		return getLaterTime(target.getRetryTime(), s.getPacedTime(target))
 	}
 }
 
@@ -260,7 +261,7 @@ func (s *replicaSet) recordMessage(current *stream, message *protocol.ReplicaMes
 	current.hasMessage, current.isStale = true, freshness <= 0
 	if !current.isStale {
 		s.freshUntil = now.Add(freshness)
-		s.hedgeTime = s.freshUntil
+		s.hedgeTime, s.pacingState = s.freshUntil, pacingState{}
 		s.closeOtherStreams(current)
 	} else if endTime := now.Add(heartbeatRequestTimeout); !wasStale && current.isSynchronized && s.hedgeTime.After(endTime) {
 		// The replica has reported its isolation. One that has just resumed from a pause revokes that report within the timeout.
@@ -290,6 +291,7 @@ func (s *replicaSet) recordFailure(failed *stream, cause error) {
 	delay := failed.replica.backoff.NextBackOff()
 	if refusal, isRefused := errors.AsType[*protocol.RefusalError](cause); isRefused {
 		delay = max(refusal.RetryDelay, minRetryInterval)
+		s.recordDecline(failed)
 	}
 	failed.replica.retryTime = now.Add(delay)
 	if s.preferred == failed.replica {
