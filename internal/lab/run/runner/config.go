@@ -96,6 +96,10 @@ func (config *Config) getDedicatedShardCount() int {
 	return 1 + cmp.Or(config.ReplicaCount, cluster.DefaultReplicaCount) + config.RelayCount
 }
 
+func (config *Config) runsOnlyReplica() bool {
+	return config.ShardIndex > 0 && config.ShardIndex < config.getDedicatedShardCount()
+}
+
 // NeedsNamespace reports whether Run must be called in a process that deployment.RunIsolated started.
 func (config *Config) NeedsNamespace() bool { return config.Impairment != impairment.Config{} }
 

@@ -47,16 +47,16 @@ const (
 
 // replayWorkload runs the traffic, the faults and the changes from one origin.
 func (r *run) replayWorkload(ctx context.Context) error {
-	// The start-up ends last on shard 0, and is not a part of any shard's measured period.
-	if _, err := topiclog.Share(ctx, r.shard.topicLog, "started", func() (bool, error) { return true, nil }); err != nil {
-		return err
-	}
 	// A collection in the lab takes several cores from the daemons for about 200 ms, so collect
 	// before the measured period and rarely within it.
 	if r.config.ShardIndex == 0 {
 		defer debug.SetGCPercent(debug.SetGCPercent(replayGCPercent))
 	}
 	runtime.GC()
+	// The start-up ends last on shard 0, and is not a part of any shard's measured period.
+	if _, err := topiclog.Share(ctx, r.shard.topicLog, "started", func() (bool, error) { return true, nil }); err != nil {
+		return err
+	}
 	r.hasStarted.Store(true)
 	r.usage.startPeriod()
 	initialSample, err := machineusage.TakeSample()

@@ -94,7 +94,7 @@ func (r *run) recordHistory(ctx context.Context) (err error) {
 		return err
 	}
 	startupTimer := time.AfterFunc(startupTimeout, func() { r.abort(fmt.Errorf("start-up took more than %s", startupTimeout)) })
-	err = runStages(ctx, r.prepareImpairment, r.connectShards, r.prepareReplay, r.findInitialLeader)
+	err = runStages(ctx, r.prepareImpairment, r.connectShards, r.trimWorkload, r.prepareReplay, r.findInitialLeader)
 	startupTimer.Stop()
 	if err == nil {
 		if err = runStages(ctx, r.replayWithImpairment, r.recordExternalFault, r.recordFinalState); err != nil {
@@ -202,10 +202,10 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 
 // loadTopology precedes startSwitches, so that each switch gets its table in one message.
 func (r *run) loadTopology(ctx context.Context) (err error) {
-	r.printProgress("loading %d tenants with %d ports", len(r.workload.Topology.Tenants), len(r.plan.Topology.CreatedPorts))
 	if r.config.ShardIndex != 0 {
 		return r.followIdentities(ctx)
 	}
+	r.printProgress("loading %d tenants with %d ports", len(r.workload.Topology.Tenants), len(r.plan.Topology.CreatedPorts))
 	config := changes.Config{
 		Plan: r.plan, Cluster: r.cluster, Writer: r.writer, TimeBoundFactor: r.config.TimeBoundFactor,
 		SendsOneAtATime: r.config.SendsOneAtATime, UsesTenantTokens: r.config.UsesTenantTokens,

@@ -19,6 +19,8 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/topiclog"
 	"norvale.example/fabric/internal/lab/run/changes"
 	"norvale.example/fabric/internal/lab/run/collection"
+	"norvale.example/fabric/internal/lab/run/plan"
+	"norvale.example/fabric/internal/lab/workload"
 )
 
 // The ports on which shard 0 listens.
@@ -146,12 +148,28 @@ func (r *run) agreeOnOrigin(ctx context.Context) (err error) {
 	return nil
 }
 
+// trimWorkload frees what this shard does not need, whose collection would take processors and memory from its daemons. Only
+// shard 0 needs the tenants after the planning, and only a shard with switches needs the plan.
+func (r *run) trimWorkload(context.Context) (err error) {
+	if r.config.ShardIndex == 0 {
+		return nil
+	}
+	r.workload.Topology.Tenants = nil
+	if r.config.runsOnlyReplica() {
+		r.plan, err = plan.New(&workload.Workload{
+			Topology: workload.Topology{Hosts: r.workload.Topology.Hosts}, Traffic: workload.Traffic{Duration: r.workload.Traffic.Duration},
+		})
+	}
+	debug.FreeOSMemory()
+	return err
+}
+
 // followIdentities waits for the identities of the topology's ports, and then keeps receiving those
 // of later ports.
 func (r *run) followIdentities(ctx context.Context) error {
-	// Only shard 0 needs the tenants after the planning. The switches need their memory, and that of the planning's garbage.
-	r.workload.Topology.Tenants = nil
-	debug.FreeOSMemory()
+	if r.config.runsOnlyReplica() {
+		return nil
+	}
 	r.startTask(ctx, func(ctx context.Context) (err error) {
 		for batchIndex := int64(1); err == nil; batchIndex++ {
 			err = changes.ReceiveIdentities(ctx, r.shard.topicLog, r.plan, batchIndex)

@@ -1,0 +1,41 @@
+# A lag of the relays became a collapse
+
+## Problem
+
+The first run with 30,000 real switches and 18 relays ([82 machines](region-on-machines.md#30000-real-switches), commit e32cf092) had no fault of a replica, and never recovered.
+Commits stopped after 12 s. There were 11 elections and 101,888 resyncs, and 117,557 of 149,379 changes failed. The VMs had up to 68% steal.
+
+| Second | What happened | Evidence |
+| --- | --- | --- |
+| 0 to 2 | Nearly all relays lagged by more than 1.3 s. | The cause is unknown. The lab's process on every machine collected a heap of 4 GiB then, and the profilers started. |
+| 2 | The first relay that was current again got the switches of all others, until it had no descriptors. | Of 2,400 switches whose logs were read, 288 of the 318 that moved in that second went to it. |
+| 3 to 6 | Most switches moved, about a tenth of them to the voters. The reports about their streams arrived seconds late. | |
+| From 6 | Each moved switch seemed to have two streams for too long, like a clone. Both replicas probed it four times a second, each time over a new TLS connection between them. | Handshakes took 36% of a relay's profile and 43% of a voter's, two thirds or more of that between replicas. |
+| From 12 | Without a leader, each switch asked all 21 replicas, and was deferred or refused. | One relay refused 592,000 attempts in 90 s. The switches used up to 244 cores. |
+
+Three voters on one machine had shown none of this. Each rule was harmless with three replicas, and grew with their number.
+
+## Causes and changes
+
+| Cause | Change | Test |
+| --- | --- | --- |
+| A relay told its switches to stay only if **all** relays lagged. With 18 that is rarely so. | They stay if the relays that lag have more switches than the others can take. | `TestRelaysLagTogetherOnlyIfTheOthersCannotTakeTheirSwitches` |
+| A relay learned of the others' lag through the leader, whose late messages were the reason for its own lag. | Each voter judges the relays' own reports, and a relay follows most voters. | `TestRelaysWithoutALeaderKeepTheirSwitchesForATimeThatGrowsWithTheirNumber` |
+| Probes between replicas had no limit. | 25 a second for each kind of clone, in random order. | |
+| Without a quorum, every switch dialed every voter to deliver its commit proof. | A relay that hears the voters passes the proofs on, so its switches stay. | `TestLostQuorumCausesNoConnectionFromTheSwitchesOfRelays`: 4 dials before, now 0 |
+| A deferred switch asked the next replica at once. | Three relays, each voter, and then one replica a second. | `TestAttemptsDoNotGrowWithTheRelaysWhileNoReplicaIsCurrent`: 16 dials before, now at most 10 |
+| `/metrics` looked each host up in the streams of each replica. | One merged map. It had been 3.5% of the leader's profile. | |
+
+One more was found by arithmetic, not in a run. When a zone's six relays fall silent, some switches have their standby there too, and then dial further relays of that zone,
+250 ms apart. A switch now dials a third of the members within that time.
+
+## Rejected
+
+| Option | Why not |
+| --- | --- |
+| A cap on a voter's switches while it hears relays | If the leader reaches no relay, the voters are the only current replicas, and must take everything. |
+| A token bucket for switches that leave a lagging replica | It bounds the handshakes, but not the attempts, which cost the voters as many packets. |
+| Connections between replicas that calls reuse | It makes a probe cheaper, but their number would still grow with the overload. |
+
+**A mistake:** the first version let switches stay whenever the voters said that the relays lagged. A leader that reached no relay then stopped enforcement for good, because Raft
+lets only a voter forget a silent leader. `TestSwitchesLeaveRelaysThatHaveLostOnlyTheLeader` found that.
