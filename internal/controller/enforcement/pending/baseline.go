@@ -25,7 +25,10 @@ func (x *Index) LoadBaseline(baseline Baseline) {
 func (x *Index) applyBaseline(baseline Baseline) {
 	for h := range x.hosts.iterateHosts {
 		h.isRemoved.Store(h.isRegistered || h.isRemoved.Load()) // Until the baseline registers it.
-		h.isRegistered, h.networks, h.blockedScans = false, nil, nil
+		h.isRegistered, h.networkIDs = false, nil
+		for h.firstBlockedScan != nil {
+			h.firstBlockedScan.setBlocker(nil)
+		}
 	}
 	x.version, x.spanTable, x.readyScans = baseline.Version, newSpanTable(), nil
 	x.baselineCount++

@@ -21,8 +21,9 @@ type host struct {
 
 	// Index.mutex guards the rest.
 	isRegistered bool
-	networks     []*network // Those with an interval of the host.
-	blockedScans map[*scan]struct{}
+	// networkIDs has those with an interval of the host. As pointers, they would be an eighth of what the garbage collector marks.
+	networkIDs       []uint64
+	firstBlockedScan *scan
 }
 
 // A hostTable is sharded, so that the streams of a replica acknowledge in parallel.

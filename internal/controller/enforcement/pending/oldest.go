@@ -66,9 +66,9 @@ func (x *Index) sweepSpans(ctx context.Context, lock *longRead) map[*host]uint64
 }
 
 func (x *Index) searchHostNetworks(h *host) (oldest uint64) {
-	x.visitCount += len(h.networks)
-	for _, n := range h.networks {
-		if n.lastVersion > max(h.appliedVersion.Load(), n.scan.completedVersion) {
+	x.visitCount += len(h.networkIDs)
+	for _, networkID := range h.networkIDs {
+		if n := x.networks[networkID]; n.lastVersion > max(h.appliedVersion.Load(), n.scan.completedVersion) {
 			for _, i := range n.getIntervals(h) {
 				oldest = selectOlder(oldest, x.findOldestVersion(n, i))
 			}

@@ -67,7 +67,8 @@ func (x *Index) SelectSpanMembers(hostIDs []uint64) []uint64 {
 	return slices.DeleteFunc(hostIDs, func(hostID uint64) bool {
 		lock.yield()
 		h := x.hosts.findHost(hostID)
-		return h == nil || !slices.ContainsFunc(h.networks, func(n *network) bool {
+		return h == nil || !slices.ContainsFunc(h.networkIDs, func(networkID uint64) bool {
+			n := x.networks[networkID]
 			x.visitCount += visitsPerNetwork
 			intervals := n.getIntervals(h)
 			return intervals[len(intervals)-1].leftAt == span.OpenEnd

@@ -2,8 +2,6 @@ package pending
 
 import (
 	"slices"
-
-	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // A scan finds the highest version that a network's span has applied. It passes over the intervals in host order, and stops at the
@@ -13,9 +11,10 @@ type scan struct {
 	network          *network
 	completedVersion uint64
 	// The pass in progress has stopped at blocker. The hosts before it have applied minVersion, which is at least targetVersion.
-	targetVersion, minVersion uint64
-	blocker                   *host
-	isReady                   bool // It is in Index.readyScans.
+	targetVersion, minVersion    uint64
+	blocker                      *host
+	previousBlocked, nextBlocked *scan // In the list of blocker.
+	isReady                      bool  // It is in Index.readyScans.
 }
 
 // isLocal reports whether the scan reads only the hosts of Index.SetLocal.
@@ -51,7 +50,7 @@ func (x *Index) markReady(s *scan) {
 }
 
 func (x *Index) resumeScans(h *host) {
-	for s := range h.blockedScans {
+	for s := h.firstBlockedScan; s != nil; s = s.nextBlocked {
 		x.markReady(s)
 	}
 }
@@ -63,13 +62,21 @@ func (x *Index) restartScan(s *scan) {
 }
 
 func (s *scan) setBlocker(h *host) {
-	if s.blocker != nil {
-		delete(s.blocker.blockedScans, s)
+	if s.previousBlocked != nil {
+		s.previousBlocked.nextBlocked = s.nextBlocked
+	} else if s.blocker != nil {
+		s.blocker.firstBlockedScan = s.nextBlocked
 	}
-	if s.blocker = h; h != nil {
-		collection.SetMapValue(&h.blockedScans, s, struct{}{})
-		h.isWatched.Store(true)
+	if s.nextBlocked != nil {
+		s.nextBlocked.previousBlocked = s.previousBlocked
 	}
+	if s.blocker, s.previousBlocked, s.nextBlocked = h, nil, nil; h == nil {
+		return
+	}
+	if s.nextBlocked, h.firstBlockedScan = h.firstBlockedScan, s; s.nextBlocked != nil {
+		s.nextBlocked.previousBlocked = s
+	}
+	h.isWatched.Store(true)
 }
 
 func (x *Index) runReadyScans() {

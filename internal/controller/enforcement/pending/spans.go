@@ -95,9 +95,9 @@ func (x *Index) getRequiredVersion(n *network, i interval, version uint64) (requ
 	if n != x.allHolders {
 		return min(version, i.leftAt)
 	}
-	for _, held := range i.host.networks {
+	for _, networkID := range i.host.networkIDs {
 		x.visitCount++
-		for _, i := range held.getIntervals(i.host) {
+		for _, i := range x.networks[networkID].getIntervals(i.host) {
 			if i.joinedAt < version {
 				requiredVersion = max(requiredVersion, min(version, i.leftAt))
 			}
@@ -116,11 +116,11 @@ func (x *Index) isPending(n *network, i interval, version uint64) bool {
 	return appliedVersion < version && appliedVersion < x.getRequiredVersion(n, i, version)
 }
 
-// addIntervals requires that intervals are sorted.
+// addIntervals takes over intervals, which must be sorted.
 func (t *spanTable) addIntervals(n *network, intervals ...interval) {
 	for index, i := range intervals {
 		if (index == 0 || intervals[index-1].host != i.host) && len(n.getIntervals(i.host)) == 0 {
-			i.host.networks = append(i.host.networks, n)
+			i.host.networkIDs = append(i.host.networkIDs, n.id)
 		}
 		t.raiseLastVersion(n, i.joinedAt)
 		if i.leftAt != span.OpenEnd {
@@ -128,7 +128,11 @@ func (t *spanTable) addIntervals(n *network, intervals ...interval) {
 			t.raiseLastVersion(n, i.leftAt)
 		}
 	}
-	n.intervals = collection.InsertSorted(n.intervals, intervals, compareIntervals)
+	if len(n.intervals) == 0 {
+		n.intervals = intervals
+	} else {
+		n.intervals = collection.InsertSorted(n.intervals, intervals, compareIntervals)
+	}
 }
 
 func (x *Index) updateSpan(change span.Change, version uint64) {
@@ -180,28 +184,33 @@ func (x *Index) updateHost(registration Host, version uint64) {
 func (x *Index) removeHost(h *host) {
 	h.isRegistered = false
 	h.isRemoved.Store(true)
-	for _, n := range append(h.networks, x.allHosts, x.allHolders) {
+	networks := collection.MapSlice(h.networkIDs, func(networkID uint64) *network { return x.networks[networkID] })
+	for _, n := range append(networks, x.allHosts, x.allHolders) {
 		start, end := n.findIntervals(h)
 		n.intervals = slices.Delete(n.intervals, start, end)
 	}
-	h.networks = nil
+	h.networkIDs = nil
 	x.resumeScans(h)
 }
 
 // Prune deletes the closed intervals whose host has applied their end, according to getAppliedVersion. The state has done the same.
 func (x *Index) Prune(getAppliedVersion func(hostID uint64) uint64) {
 	x.enqueueUpdate(func() {
-		leftNetworks := map[*host]map[*network]bool{}
+		leftNetworkIDs := map[*host][]uint64{}
 		for n := range x.withClosedIntervals {
 			for _, h := range x.pruneNetwork(n, getAppliedVersion) {
 				x.resumeScans(h)
-				networks := leftNetworks[h]
-				collection.SetMapValue(&networks, n, len(n.getIntervals(h)) == 0)
-				leftNetworks[h] = networks
+				if len(n.getIntervals(h)) == 0 {
+					leftNetworkIDs[h] = append(leftNetworkIDs[h], n.id)
+				}
 			}
 		}
-		for h, hasLeft := range leftNetworks {
-			h.networks = collection.ShrinkSlice(slices.DeleteFunc(h.networks, func(n *network) bool { return hasLeft[n] }))
+		for h, networkIDs := range leftNetworkIDs {
+			slices.Sort(networkIDs)
+			h.networkIDs = collection.ShrinkSlice(slices.DeleteFunc(h.networkIDs, func(networkID uint64) bool {
+				_, hasLeft := slices.BinarySearch(networkIDs, networkID)
+				return hasLeft
+			}))
 		}
 	})
 }
