@@ -32,7 +32,7 @@ func newRecordEncoder[R any](encode func(*intent.State, *R) flowtable.Entry) ent
 	table := intent.GetNetworkTable[R]()
 	return entryEncoder{
 		appendAll: func(entries []flowtable.Entry, state *intent.State, networkID uint64) []flowtable.Entry {
-			for record := range table.Iterate(state, networkID) {
+			for record := range table.Scan(state, networkID) {
 				if entry := encode(state, record); entry != "" {
 					entries = append(entries, entry)
 				}
@@ -63,7 +63,7 @@ func encodeChangedPeer(state *intent.State, _ *intent.Change, networkID, peerID 
 }
 
 func appendRules(entries []flowtable.Entry, state *intent.State, networkID uint64) []flowtable.Entry {
-	for rule := range state.NetworkRules(networkID) {
+	for rule := range state.ScanNetworkRules(networkID) {
 		entries = append(entries, encodeRule(rule))
 	}
 	return entries

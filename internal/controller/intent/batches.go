@@ -46,15 +46,16 @@ type BatchTransaction struct {
 	command *Command // Set by ListLargeTransactions.
 }
 
-// getCommand returns the transaction as a command with the header of entry.
-func (t *BatchTransaction) getCommand(entry *Command) *Command {
+// getCommand returns the transaction as a command with the header of entry. It may overwrite and return storage.
+func (t *BatchTransaction) getCommand(entry, storage *Command) *Command {
 	if t.command != nil {
 		return t.command
 	}
-	return &Command{
+	*storage = Command{
 		Actor: entry.Actor, Time: entry.Time, Operations: t.Operations,
 		encodedBody: t.encoded, loggedFormatVersion: entry.loggedFormatVersion,
 	}
+	return storage
 }
 
 type batchTransactionBody struct {
@@ -85,7 +86,7 @@ type ReplayedVersion uint64
 // ApplyEntry executes one entry of the log. It returns an error, or else the id of a new session as a string, the
 // read-only []Outcome of a batch, or the uint64 version or ReplayedVersion of any other command. It passes each of the other
 // commands, and each transaction of a batch, to apply, which must call Apply once and return its results.
-// So apply observes every version.
+// So apply observes every version. It must not retain its argument.
 func (s *State) ApplyEntry(entry *Command, apply func(*Command) (Result, error)) any {
 	if entry.SessionNonce == "" && entry.Batch == nil {
 		result, err := apply(entry)
@@ -193,7 +194,7 @@ func GetSessionWindow(featureLevel int) int {
 
 func (s *State) applyBatchTransactions(actor Actor, entry *Command, apply func(*Command) (Result, error)) []Outcome {
 	batch, initialCost := entry.Batch, s.countedCost
-	outcomes := make([]Outcome, len(batch.Transactions))
+	outcomes, storage := make([]Outcome, len(batch.Transactions)), new(Command)
 	for index, refusal := range s.listLevel3Refusals(actor, entry) {
 		if batch.MaxCost != 0 && s.countedCost-initialCost > batch.MaxCost {
 			refusal = newBatchLimitError()
@@ -202,7 +203,7 @@ func (s *State) applyBatchTransactions(actor Actor, entry *Command, apply func(*
 		if outcome.Rejection = cmp.Or(transaction.Refusal, refusal); outcome.Rejection != nil {
 			continue
 		}
-		result, err := apply(transaction.getCommand(entry))
+		result, err := apply(transaction.getCommand(entry, storage))
 		outcome.Version = result.Version
 		outcome.Rejection, _ = errors.AsType[*Error](err) // Every error from a State is an *Error.
 	}

@@ -65,7 +65,7 @@ func (k *recordKind[R]) dumpTables(s *State) []any {
 		}
 		for _, network := range tenant.networks.Values() {
 			if k.getNetworkTable != nil {
-				dump = append(dump, slices.Collect(NetworkTable[R]{k}.Iterate(s, network.ID)))
+				dump = append(dump, slices.Collect(collection.MapSequence(NetworkTable[R]{k}.Scan(s, network.ID), func(record *R) R { return *record })))
 			}
 		}
 	}

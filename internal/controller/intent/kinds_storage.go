@@ -280,6 +280,33 @@ func (k *recordKind[R]) loadRecord(s *State, loaded *R, encoded []byte) error {
 	return err
 }
 
+// loadSection decodes in parallel, because the ports and rules wait for the tenants and networks.
+func (k *recordKind[R]) loadSection(s *State, stored *storedSection) error {
+	type decodedRecord struct {
+		record  *R
+		encoded []byte
+	}
+	decoded := make([][]decodedRecord, len(stored.blocks))
+	err := collection.RunParallel(len(decoded), func(index int) error {
+		decoded[index] = make([]decodedRecord, 0, stored.blocks[index].elementCount)
+		for encoded := range stored.iterateLiveMessages(stored.blocks[index]) {
+			loaded, err := k.codec.Decode(encoded)
+			if err != nil {
+				return err
+			}
+			decoded[index] = append(decoded[index], decodedRecord{loaded, encoded})
+		}
+		return nil
+	})
+	for next := range collection.FlattenSequence(slices.Values(decoded), slices.Values) {
+		if err != nil {
+			break
+		}
+		err = k.loadRecord(s, next.record, next.encoded)
+	}
+	return err
+}
+
 func (k *recordKind[R]) newSection() snapshotSection {
 	section := snapshotSection{
 		number:  k.codec.Section,
@@ -292,15 +319,7 @@ func (k *recordKind[R]) newSection() snapshotSection {
 			buffers := new(record.MessageBuffers)
 			return newSectionChanges(removed, added, func(stored any) record.Message { return k.codec.Encode(stored.(*R), buffers) })
 		},
-		newLoader: func(s *State) func([]byte) error {
-			return func(encoded []byte) error {
-				loaded, err := k.codec.Decode(encoded)
-				if err != nil {
-					return err
-				}
-				return k.loadRecord(s, loaded, encoded)
-			}
-		},
+		load: k.loadSection,
 	}
 	if k.codec.Section == record.PortCodec.Section || k.codec.Section == record.RuleCodec.Section {
 		section.phase = phaseSharded
@@ -354,8 +373,10 @@ func (n NetworkTable[R]) Find(s *State, networkID, id uint64) *R {
 	return nil
 }
 
-// Iterate yields, in id order, the records of a network that exists.
-func (n NetworkTable[R]) Iterate(s *State, networkID uint64) iter.Seq[*R] {
+// Scan yields, in id order, the records of a network that exists. Each may be overwritten by the next.
+func (n NetworkTable[R]) Scan(s *State, networkID uint64) iter.Seq[*R] {
 	network := s.networksByID[networkID]
-	return n.kind.getNetworkTable(network).Iterate(n.kind.getTenantTable(network.tenant))
+	return func(yield func(*R) bool) {
+		n.kind.getNetworkTable(network).Scan(n.kind.getTenantTable(network.tenant), yield)
+	}
 }

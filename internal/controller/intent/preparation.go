@@ -49,7 +49,7 @@ func (c *Command) ListLargeTransactions(countRules RuleCounter) (transactions []
 		}
 		hasTransaction[transaction.Operations[0].Tenant] = true
 		if isLarge(*transaction) {
-			transaction.command = transaction.getCommand(c)
+			transaction.command = transaction.getCommand(c, new(Command))
 			transactions = append(transactions, transaction.command)
 		}
 		if c.Actor.IsTenant() { // All its transactions fork its own tenant, whichever they name.

@@ -34,6 +34,7 @@ type changeTracker struct {
 	// hashedVersion and capturedSections are those of the last increment. The latter holds the sections without captureChanges.
 	hashedVersion    uint64
 	capturedSections map[protowire.Number]iter.Seq[record.Message]
+	idleBuffers      atomic.Pointer[incrementBuffers]
 }
 
 // sectionChanges holds the elements that a section has lost and gained. Later writes must not change the sequences, and an element
@@ -76,7 +77,8 @@ func newSectionAdditions[M record.Message](added iter.Seq[M]) sectionChanges {
 
 // An Increment holds the changes of a State between two calls of CaptureIncrement.
 type Increment struct {
-	sections []sectionChanges // Parallel to snapshotSections.
+	sections    []sectionChanges // Parallel to snapshotSections.
+	idleBuffers *atomic.Pointer[incrementBuffers]
 }
 
 // CaptureIncrement returns the changes since its previous call, and needs exclusive access. It returns nil below Level4, and at its
@@ -85,7 +87,7 @@ func (s *State) CaptureIncrement() *Increment {
 	if !s.HasLevel(Level4) {
 		return nil
 	}
-	increment := &Increment{collection.MapSlice(snapshotSections, s.captureSectionChanges)}
+	increment := &Increment{collection.MapSlice(snapshotSections, s.captureSectionChanges), &s.changes.idleBuffers}
 	if !s.changes.isStarted {
 		s.changes.isStarted = true
 		return nil
@@ -110,18 +112,27 @@ type incrementBuffers struct {
 	uncanceledCounts map[string]int
 }
 
-var incrementBufferPool = sync.Pool{New: func() any { return &incrementBuffers{uncanceledCounts: map[string]int{}} }}
+// maxIdleBufferSize frees the buffers of a bulk load.
+const maxIdleBufferSize = 8 << 20
 
 // Encode may run concurrently with any method of the State.
 func (i *Increment) Encode(writer io.Writer) error {
-	buffers := incrementBufferPool.Get().(*incrementBuffers)
-	defer incrementBufferPool.Put(buffers)
+	buffers := i.idleBuffers.Swap(nil) // A sync.Pool would keep one for each processor, and lose those between collections.
+	if buffers == nil {
+		buffers = &incrementBuffers{uncanceledCounts: map[string]int{}}
+	}
+	defer func() {
+		if cap(buffers.removals)+cap(buffers.additions)+cap(buffers.removed) <= maxIdleBufferSize {
+			i.idleBuffers.Store(buffers)
+		}
+	}()
 	buffers.removals, buffers.additions = append(buffers.removals[:0], incrementMagic...), buffers.additions[:0]
 	for index, changes := range i.sections {
 		buffers.addSection(snapshotSections[index].number, changes)
 	}
-	for _, body := range [][]byte{buffers.removals, buffers.additions} {
-		if _, err := writer.Write(appendElement(body, endSectionNumber, &storedpb.End{})); err != nil {
+	for _, body := range []*[]byte{&buffers.removals, &buffers.additions} {
+		*body = appendElement(*body, endSectionNumber, &storedpb.End{})
+		if _, err := writer.Write(*body); err != nil {
 			return fmt.Errorf("encode intent increment: %w", err)
 		}
 	}
@@ -183,10 +194,11 @@ type storedSection struct {
 	number protowire.Number
 	// Both lists are in layer order.
 	blocks, removedBlocks []elementBlock
-	// removalLayers holds the last layer that removes each encoded message.
+	// removalLayers holds the last layer that removes each encoded message. Its keys share the blocks.
 	removalLayers map[string]int
 	// removalFilter is a Bloom filter of those. It fits the CPU cache, which the map does not.
 	removalFilter []uint64
+	indexing      sync.Once // Of both.
 	skippedCount  atomic.Int64
 }
 
@@ -201,14 +213,16 @@ func (s *storedSection) countLiveElements() int {
 	return max(countElements(s.blocks)-countElements(s.removedBlocks), 0)
 }
 
-// indexRemovals must precede iterateLiveMessages.
-func (s *storedSection) indexRemovals() {
+// indexRemovals must precede iterateLiveMessages. It is safe for concurrent use.
+func (s *storedSection) indexRemovals() { s.indexing.Do(s.buildRemovalIndex) }
+
+func (s *storedSection) buildRemovalIndex() {
 	s.removalLayers = make(map[string]int, countElements(s.removedBlocks))
 	s.removalFilter = make([]uint64, 1<<bits.Len(uint(countElements(s.removedBlocks)/8)))
 	for _, block := range s.removedBlocks {
 		for message := range block.iterateMessages() {
 			word, mask := s.locateInFilter(message)
-			s.removalLayers[string(message)], *word = block.layer, *word|mask
+			s.removalLayers[unsafe.String(unsafe.SliceData(message), len(message))], *word = block.layer, *word|mask
 		}
 	}
 }

@@ -106,13 +106,8 @@ func (l snapshotLoader) loadSection(section snapshotSection) error {
 	if section.beginLoad != nil {
 		section.beginLoad(l.State, stored.countLiveElements())
 	}
-	load := section.newLoader(l.State)
-	for _, block := range stored.blocks {
-		for message := range stored.iterateLiveMessages(block) {
-			if err := load(message); err != nil {
-				return fmt.Errorf("section %d: %w", section.number, err)
-			}
-		}
+	if err := section.load(l.State, stored); err != nil {
+		return fmt.Errorf("section %d: %w", section.number, err)
 	}
 	if section.finishLoad != nil {
 		section.finishLoad(l.State)
@@ -124,10 +119,11 @@ func (l snapshotLoader) loadSection(section snapshotSection) error {
 func (l snapshotLoader) loadRecords(waitForSpans func() error) error {
 	var preparing errgroup.Group
 	preparing.Go(func() error { return l.loadPhase(phaseSerial) })
-	for _, section := range snapshotSections {
-		if section.phase == phaseSharded {
-			l.sections[section.number].indexRemovals()
-		}
+	for _, stored := range l.sections {
+		preparing.Go(func() error {
+			stored.indexRemovals()
+			return nil
+		})
 	}
 	if err := preparing.Wait(); err != nil {
 		return err

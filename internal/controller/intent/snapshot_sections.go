@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -56,8 +55,8 @@ type snapshotSection struct {
 	// capture has exclusive access to its own part of the state, may read the rest, and must be quick. Later writes must not change its sequence.
 	// A message of the sequence may be overwritten by the next.
 	capture func(*State) iter.Seq[record.Message]
-	// newLoader returns a function that adds one element of that sequence, or of an increment, to a state.
-	newLoader func(*State) func(encoded []byte) error
+	// load adds the live elements of that sequence, and of the increments, to a state.
+	load func(*State, *storedSection) error
 
 	// The remaining fields are optional.
 
@@ -80,15 +79,18 @@ func defineSection[M any, P record.MessagePointer[M]](
 ) snapshotSection {
 	section.number = getSectionNumber(name)
 	section.capture = func(s *State) iter.Seq[record.Message] { return eraseMessageType(capture(s)) }
-	section.newLoader = func(s *State) func([]byte) error {
+	section.load = func(s *State, stored *storedSection) error {
 		decode := record.NewMessageDecoder[M, P]()
-		return func(encoded []byte) error {
+		for encoded := range collection.FlattenSequence(slices.Values(stored.blocks), stored.iterateLiveMessages) {
 			message, err := decode(encoded)
+			if err == nil {
+				err = load(s, message)
+			}
 			if err != nil {
 				return err
 			}
-			return load(s, message)
 		}
+		return nil
 	}
 	return section
 }
@@ -149,17 +151,8 @@ func captureSpanIntervals(s *State) iter.Seq[*storedpb.SpanInterval] {
 }
 
 func captureSpanChanges(s *State) sectionChanges {
-	listChanges := sync.OnceValues(s.spans.TakeChanges())
-	encodeList := func(isAdded bool) iter.Seq[record.Message] {
-		return func(yield func(record.Message) bool) {
-			intervals, added := listChanges()
-			if isAdded {
-				intervals = added
-			}
-			eraseMessageType(collection.MapSequence(slices.Values(intervals), newIntervalEncoder()))(yield)
-		}
-	}
-	return sectionChanges{encodeList(false), encodeList(true)}
+	removed, added := s.spans.TakeChanges()
+	return newSectionChanges(removed, added, newIntervalEncoder())
 }
 
 // newIntervalEncoder returns a function that overwrites its previous result.
@@ -181,16 +174,21 @@ func loadSpanInterval(s *State, m *storedpb.SpanInterval) error {
 }
 
 func captureNetworkVersions(s *State) iter.Seq[*storedpb.NetworkVersion] {
-	return collection.MapSequence(s.lastChanges.networks.Copy().Scan, encodeNetworkVersion)
+	return collection.MapSequence(s.lastChanges.networks.Copy().Scan, newNetworkVersionEncoder())
 }
 
 func captureNetworkVersionChanges(s *State) sectionChanges {
 	removed, added := s.changes.networkVersions.Take()
-	return newSectionChanges(removed, added, encodeNetworkVersion)
+	return newSectionChanges(removed, added, newNetworkVersionEncoder())
 }
 
-func encodeNetworkVersion(last networkVersion) *storedpb.NetworkVersion {
-	return &storedpb.NetworkVersion{TenantId: last.tenantID, NetworkId: last.networkID, Version: last.version}
+// newNetworkVersionEncoder returns a function that overwrites its previous result.
+func newNetworkVersionEncoder() func(networkVersion) *storedpb.NetworkVersion {
+	message := new(storedpb.NetworkVersion)
+	return func(last networkVersion) *storedpb.NetworkVersion {
+		message.TenantId, message.NetworkId, message.Version = last.tenantID, last.networkID, last.version
+		return message
+	}
 }
 
 func loadNetworkVersion(s *State, m *storedpb.NetworkVersion) error {

@@ -204,9 +204,10 @@ func (s *State) Ports() iter.Seq[*Port] {
 	return collection.FlattenSequence(collection.IterateValues(&s.tenantsByName.Ordered), func(t *tenantIndex) iter.Seq[*Port] { return t.ports.Iterate })
 }
 
-// NetworkRules iterates over the rules of a network that exists.
-func (s *State) NetworkRules(networkID uint64) iter.Seq[*Rule] {
-	return s.networksByID[networkID].iterateRules
+// ScanNetworkRules iterates over the rules of a network that exists. Each may be overwritten by the next.
+func (s *State) ScanNetworkRules(networkID uint64) iter.Seq[*Rule] {
+	network := s.networksByID[networkID]
+	return func(yield func(*Rule) bool) { network.tenant.rules.ScanNamed(&network.rules, yield) }
 }
 
 // PeerIDs iterates over the networks that have an active peering with networkID.

@@ -24,6 +24,12 @@ func (l *ChangeLog[T]) RecordAddition(value T) {
 // Take empties the log, and returns its values in the order of their recording.
 func (l *ChangeLog[T]) Take() (removed, added []T) {
 	removed, added = l.removed, l.added
-	*l = ChangeLog[T]{isStarted: true}
+	*l = ChangeLog[T]{true, allocateSimilar(removed), allocateSimilar(added)}
 	return removed, added
+}
+
+// allocateSimilar returns an empty slice that can usually take as many values again. Growing one allocates five times its final size.
+func allocateSimilar[T any](values []T) []T {
+	const maxCapacity = 16 << 10
+	return make([]T, 0, min(len(values)*9/8, maxCapacity))
 }

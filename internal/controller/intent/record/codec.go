@@ -26,6 +26,7 @@ type Codec[R any] struct {
 
 	// decodeStored is Decode for bytes that it has accepted before, or that Encode has produced.
 	decodeStored func(encoded []byte) *R
+	scanners *sync.Pool // Of results of NewScanner.
 }
 
 // codecs holds the *Codec of each type of record. Only the initialization of this package writes it.
@@ -79,6 +80,7 @@ func newCodec[R, M any, P MessagePointer[M]](encode func(*R, *MessageBuffers) P,
 			return record
 		},
 	}
+	codec.scanners = &sync.Pool{New: func() any { return codec.NewScanner() }}
 	codecs[reflect.TypeFor[R]()] = &codec
 	return codec
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -22,9 +23,12 @@ type flaggedRecord interface {
 }
 
 func (c *Codec[R]) decodeValue(value []byte) *R {
-	record := c.decodeStored(value[1:])
-	if value[0] != 0 {
-		any(record).(flaggedRecord).setFlags(value[0])
+	return addFlags(c.decodeStored(value[1:]), value[0])
+}
+
+func addFlags[R any](record *R, flags byte) *R {
+	if flags != 0 {
+		any(record).(flaggedRecord).setFlags(flags)
 	}
 	return record
 }
@@ -65,6 +69,24 @@ func (t *Table[R]) Ascend(first string, yield func(name string, record *R) bool)
 func (t *Table[R]) Iterate(yield func(*R) bool) {
 	decode := getCodec[R]().decodeValue
 	t.items.Scan(func(_, encoded []byte) bool { return yield(decode(encoded)) })
+}
+
+// ScanNamed yields the records whose names are the values of names. Each record may be overwritten by the next, but not what it refers to.
+func (t *Table[R]) ScanNamed(names *packed.Map, yield func(*R) bool) {
+	if names.Len() == 0 {
+		return
+	}
+	scanners := getCodec[R]().scanners
+	decode := scanners.Get().(func([]byte) (*R, error))
+	defer scanners.Put(decode)
+	names.Scan(func(_, name []byte) bool {
+		value, _ := t.items.Get(string(name))
+		record, err := decode(value[1:])
+		if err != nil {
+			panic(fmt.Errorf("the stored %T %q is corrupt: %w", record, name, err))
+		}
+		return yield(addFlags(record, value[0]))
+	})
 }
 
 // IterateMessages is Iterate without decoding. Each message is overwritten by the next.
@@ -144,6 +166,9 @@ func (n *NameIndex[R]) Iterate(table *Table[R]) iter.Seq[*R] {
 		n.names.Scan(func(_, name []byte) bool { return yield(table.Find(string(name))) })
 	}
 }
+
+// Scan is Iterate by Table.ScanNamed.
+func (n *NameIndex[R]) Scan(table *Table[R], yield func(*R) bool) { table.ScanNamed(&n.names, yield) }
 
 // Set stores the name of id.
 func (n *NameIndex[R]) Set(id uint64, name string) {

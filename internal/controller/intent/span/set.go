@@ -16,15 +16,17 @@ type Set struct {
 	withClosedIntervals map[uint64]*Span
 	networksByHost      map[uint64][]uint64 // The sorted networks that have a port on each host.
 	departuresByHost    map[uint64]uint64   // The highest LeftAt of each host's closed intervals.
-	// previousSpans holds the written spans as they were at the last call of TakeChanges. It is nil before the first.
-	previousSpans map[uint64]Span
+	changes             collection.ChangeLog[Interval]
 	// captureCount is the number of calls of CaptureIntervals. A Span of an earlier count is replaced instead of written.
 	captureCount uint32
 }
 
 // NewSet returns a set without intervals.
 func NewSet() Set {
-	return Set{map[uint64]*Span{}, map[uint64]*Span{}, map[uint64][]uint64{}, map[uint64]uint64{}, nil, 0}
+	return Set{
+		byNetwork: map[uint64]*Span{}, withClosedIntervals: map[uint64]*Span{},
+		networksByHost: map[uint64][]uint64{}, departuresByHost: map[uint64]uint64{},
+	}
 }
 
 // Get returns the span of a network, which is valid until the next write. It is the zero value if it has no interval.
@@ -93,16 +95,13 @@ func (s *Set) CaptureIntervals() (open, closed iter.Seq[Interval]) {
 	})
 	sorted := func(yield func(Span) bool) { slices.Values(sortSpans())(yield) }
 	iterateOpen := func(s Span) iter.Seq[Interval] {
-		return collection.MapSequence(slices.Values(s.Members), func(member Member) Interval {
-			return Interval{s.NetworkID, member.HostID, member.JoinedAt, OpenEnd}
-		})
+		return collection.MapSequence(slices.Values(s.Members), func(member Member) Interval { return member.toInterval(s.NetworkID) })
 	}
 	iterateClosed := func(s Span) iter.Seq[Interval] { return slices.Values(s.Closed) }
 	return collection.FlattenSequence(sorted, iterateOpen), collection.FlattenSequence(sorted, iterateClosed)
 }
 
 func (s *Set) getWritableSpan(networkID uint64) *Span {
-	s.recordWrite(networkID)
 	writable := s.byNetwork[networkID]
 	if writable == nil {
 		writable = &Span{NetworkID: networkID, captureCount: s.captureCount}
@@ -125,6 +124,7 @@ func (s *Set) AddInterval(interval Interval) {
 		s.addClosedIntervals(span, interval)
 	} else if span.FindMember(interval.HostID) == nil {
 		span.Members = collection.InsertSorted(span.Members, []Member{{HostID: interval.HostID, JoinedAt: interval.JoinedAt}}, compareMembers)
+		s.changes.RecordAddition(interval)
 	}
 }
 
@@ -134,6 +134,7 @@ func (s *Set) addClosedIntervals(span *Span, intervals ...Interval) {
 	s.withClosedIntervals[span.NetworkID] = span
 	for _, interval := range intervals {
 		s.recordDeparture(interval.HostID, interval.LeftAt)
+		s.changes.RecordAddition(interval)
 	}
 }
 
@@ -157,7 +158,11 @@ func (s *Set) Prune(getAppliedVersion func(hostID uint64) uint64) (networkIDs []
 		span := s.getWritableSpan(networkID)
 		span.Closed = collection.ShrinkSlice(slices.DeleteFunc(span.Closed, func(interval Interval) bool {
 			appliedVersion, keepsInterval := appliedVersions[interval.HostID]
-			return !keepsInterval || appliedVersion >= interval.LeftAt
+			isPruned := !keepsInterval || appliedVersion >= interval.LeftAt
+			if isPruned {
+				s.changes.RecordRemoval(interval)
+			}
+			return isPruned
 		}))
 		if len(span.Closed) == 0 {
 			delete(s.withClosedIntervals, networkID)

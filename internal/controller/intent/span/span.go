@@ -10,6 +10,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // OpenEnd is the LeftAt of a host that is still in the span.
@@ -88,11 +90,14 @@ func (s *Span) cloneForWrite() {
 
 // mergeExcessIntervals joins the newest closed intervals of each host that has too many. That only raises the requirement
 // of the versions between them, to a version below one that the host must apply anyway.
-func (s *Span) mergeExcessIntervals() {
+func (s *Span) mergeExcessIntervals(changes *collection.ChangeLog[Interval]) {
 	merged := s.Closed[:0]
 	for _, interval := range s.Closed {
 		if count := len(merged); count >= MaxClosedIntervalCount && merged[count-MaxClosedIntervalCount].HostID == interval.HostID {
+			changes.RecordRemoval(merged[count-1])
+			changes.RecordRemoval(interval)
 			merged[count-1].LeftAt = interval.LeftAt
+			changes.RecordAddition(merged[count-1])
 		} else {
 			merged = append(merged, interval)
 		}
