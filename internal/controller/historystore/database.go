@@ -18,6 +18,8 @@ const (
 	memoryTableSize = 8 << 20
 	blockSize       = 16 << 10
 	maxOpenFiles    = 128
+	// keySizePerFragment is what a batch holds beside a usual fragment.
+	keySizePerFragment = 48
 )
 
 // A database is one opening of the directory. Only the goroutine of its follower writes to it.
@@ -101,13 +103,15 @@ func (d *database) commitBatch(b *batch) error {
 
 // appendPage stores the versions after the last one. hash is that of page.LastVersion.
 func (d *database) appendPage(page *storedpb.HistoryPage, hash uint64) error {
-	b := d.newBatch()
 	extent := &storedpb.HistoryExtent{
 		PreviousVersion: d.last.LastVersion, LastVersion: page.LastVersion, Hash: hash, UnixSeconds: wallclock.Now().Unix(),
 	}
 	for _, fragment := range page.Fragments {
-		b.addFragment(fragment)
 		extent.Size += int64(fragment.SizeVT())
+	}
+	b := &batch{Batch: d.NewBatchWithSize(int(extent.Size) + keySizePerFragment*(len(page.Fragments)+2))}
+	for _, fragment := range page.Fragments {
+		b.addFragment(fragment)
 	}
 	b.setMessage(newKey(prefixExtent, extent.LastVersion), extent)
 	d.raiseBounds(page.Bounds)

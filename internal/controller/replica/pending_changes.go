@@ -64,6 +64,9 @@ func (c *changeRecorder) flushChanges() {
 	}
 }
 
+// maxPreallocatedChangeCount exceeds the usual number of retained scopes. After a restore the versions have a gap.
+const maxPreallocatedChangeCount = 1 << 20
+
 // readBaseline is for a state that is not installed yet. It leaves the spans to its caller, and decodes the history in the background.
 func readBaseline(state *intent.State) pending.Baseline {
 	expiredVersion, expiredScopes := state.ListExpiredScopes()
@@ -72,13 +75,16 @@ func readBaseline(state *intent.State) pending.Baseline {
 		baseline.Hosts = append(baseline.Hosts, pending.Host{ID: host.ID, CreatedVersion: host.CreatedVersion})
 	}
 	retainedScopes := state.CaptureScopes(0)
-	baseline.ListChanges = sync.OnceValue(func() []pending.Change { return mergeScopes(retainedScopes, expiredScopes) })
+	baseline.ListChanges = sync.OnceValue(func() []pending.Change {
+		changeCount := len(expiredScopes) + int(min(baseline.Version-expiredVersion, maxPreallocatedChangeCount))
+		return mergeScopes(make([]pending.Change, 0, changeCount), retainedScopes, expiredScopes)
+	})
 	go baseline.ListChanges()
 	return baseline
 }
 
-// mergeScopes takes two ascending sequences. Of equal versions, the retained one comes first.
-func mergeScopes(retained iter.Seq[intent.StoredScope], expired []intent.StoredScope) (changes []pending.Change) {
+// mergeScopes appends two ascending sequences to changes. Of equal versions, the retained one comes first.
+func mergeScopes(changes []pending.Change, retained iter.Seq[intent.StoredScope], expired []intent.StoredScope) []pending.Change {
 	addScope := func(stored intent.StoredScope) {
 		changes = append(changes, pending.Change{Scope: stored.Scope, IsPartial: stored.IsPartial, CommitTime: convertProposalTime(stored.Time)})
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/enforcement/pending"
 	"norvale.example/fabric/internal/controller/intent"
 )
 
@@ -22,8 +23,9 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	var lastPosition consensus.Position
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	publication := m.publisher.newPublication(countTransactions(entries))
-	recorder := changeRecorder{replica: m.Replica}
+	transactionCount := countTransactions(entries)
+	publication := m.publisher.newPublication(transactionCount)
+	recorder := changeRecorder{replica: m.Replica, changes: make([]pending.Change, 0, transactionCount)}
 	previousVersion, previousLevel, wasHeld := m.state.Version(), m.state.FeatureLevel(), m.state.IsRestoreHeld()
 	applyTransaction := func(command *intent.Command) (result intent.Result, err error) {
 		entry.TransactionCount += 1 + len(command.Operations)/operationsPerTransaction

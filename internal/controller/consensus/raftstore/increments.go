@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
@@ -34,16 +33,27 @@ type incrementBuffers struct {
 	compressor *zstd.Encoder
 }
 
-var incrementBufferPool = sync.Pool{New: func() any {
-	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)) // Only invalid options fail.
+// maxIdleBufferSize frees the buffers of a bulk load.
+const maxIdleBufferSize = 8 << 20
+
+func (s *Store) takeIncrementBuffers() *incrementBuffers {
+	if buffers := s.idleBuffers.Swap(nil); buffers != nil {
+		return buffers
+	}
+	compressor, _ := zstd.NewWriter(nil, // Only invalid options fail.
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
 	return &incrementBuffers{compressor: compressor}
-}}
+}
 
 // SaveIncrement durably stores the changes from previousIndex up to header.Index, which must be committed. It returns their size before
 // and after compression.
 func (s *Store) SaveIncrement(previousIndex uint64, header Header, writeChanges func(io.Writer) error) (size, fileSize int64, _ error) {
-	buffers := incrementBufferPool.Get().(*incrementBuffers)
-	defer incrementBufferPool.Put(buffers)
+	buffers := s.takeIncrementBuffers()
+	defer func() {
+		if buffers.changes.Cap() <= maxIdleBufferSize {
+			s.idleBuffers.Store(buffers)
+		}
+	}()
 	changes := &buffers.changes
 	changes.Reset()
 	if err := writeChanges(changes); err != nil {

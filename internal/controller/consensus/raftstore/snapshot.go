@@ -21,7 +21,9 @@ import (
 const (
 	checksumSize       = 8
 	maxHeaderSize      = 1 << 20
-	snapshotBufferSize = 1 << 20
+	encodingBufferSize = 32 << 10
+	// maxUnsyncedSize bounds the dirty data that an fdatasync of the log can queue behind.
+	maxUnsyncedSize = 1 << 20
 )
 
 // A Header describes a snapshot. On disk and between replicas, a snapshot is a frame with the header
@@ -45,7 +47,7 @@ func EncodeSnapshot(destination io.Writer, header Header, writeState func(io.Wri
 		return err
 	}
 	hash := xxh3.New()
-	buffered := bufio.NewWriterSize(io.MultiWriter(destination, hash), snapshotBufferSize)
+	buffered := bufio.NewWriterSize(io.MultiWriter(destination, hash), encodingBufferSize)
 	if _, err := buffered.Write(append(framing.AppendHeader(nil, len(encoded)), encoded...)); err != nil {
 		return err
 	}
@@ -106,9 +108,9 @@ func StageSnapshot(directory *durable.Directory, write func(io.Writer) error) (*
 		return nil, wrapStorageError(err)
 	}
 	snapshot := &Snapshot{file: file}
-	buffered := bufio.NewWriterSize(syncingWriter{file}, snapshotBufferSize)
-	if err = write(buffered); err == nil {
-		err = buffered.Flush()
+	writer := &syncingWriter{file: file}
+	if err = write(writer); err == nil {
+		err = writer.syncFile()
 	}
 	if err == nil {
 		err = wrapStorageError(snapshot.verifyContents())
@@ -120,15 +122,23 @@ func StageSnapshot(directory *durable.Directory, write func(io.Writer) error) (*
 	return snapshot, nil
 }
 
-// A syncingWriter bounds the dirty data that an fdatasync of the log can queue behind.
-type syncingWriter struct{ file *os.File }
+// A syncingWriter syncs its file after each maxUnsyncedSize bytes.
+type syncingWriter struct {
+	file         *os.File
+	unsyncedSize int
+}
 
-func (w syncingWriter) Write(data []byte) (int, error) {
+func (w *syncingWriter) Write(data []byte) (int, error) {
 	count, err := w.file.Write(data)
-	if err == nil {
-		err = durable.SyncData(w.file)
+	if w.unsyncedSize += count; err == nil && w.unsyncedSize >= maxUnsyncedSize {
+		return count, w.syncFile()
 	}
 	return count, wrapStorageError(err)
+}
+
+func (w *syncingWriter) syncFile() error {
+	w.unsyncedSize = 0
+	return wrapStorageError(durable.SyncData(w.file))
 }
 
 func openSnapshot(path string) (*Snapshot, error) {

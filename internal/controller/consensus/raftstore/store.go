@@ -21,6 +21,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -70,6 +71,8 @@ type Store struct {
 	snapshotMutex sync.Mutex
 	snapshotIndex uint64
 	snapshotSize  int64
+
+	idleBuffers atomic.Pointer[incrementBuffers]
 }
 
 // An indexBound says that no record up to sequence holds an entry above highestIndex.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -39,6 +40,7 @@ type tailFile struct {
 	usedSize, writtenSize int64
 	// isNextAllocated is set once the library is known to have preallocated the next segment.
 	isNextAllocated bool
+	readBuffer      [16 << 10]byte // For verifyFrame.
 }
 
 func (l *Log) prepareTail() error {
@@ -82,11 +84,13 @@ func (t *tailFile) findEnd(s segment) error {
 // verifyFrame reads back the frame with envelope, which the library has just appended, and the end of the previous frame.
 // The file's size would not reveal a truncation, because each write extends the file again.
 func (t *tailFile) verifyFrame(envelope []byte) error {
-	data := make([]byte, len(t.lastBytes)+len(envelope)+maxFrameOverhead)
+	dataSize := len(t.lastBytes) + len(envelope) + maxFrameOverhead
+	data := slices.Grow(t.readBuffer[:0], dataSize)[:dataSize]
 	count, err := t.ReadAt(data, t.endOffset-int64(len(t.lastBytes)))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
+	clear(data[count:])
 	frame, hasPrefix := bytes.CutPrefix(data, t.lastBytes[:])
 	size := getFrameSize(frame)
 	paddedSize := addPadding(size)
