@@ -97,7 +97,7 @@ func (c *RuleHitCounter) surveySpan(ctx context.Context, networkID uint64, hostI
 		if state.GetNetworkByID(networkID) == nil {
 			return
 		}
-		for rule := range state.NetworkRules(networkID) {
+		for rule := range state.ScanNetworkRules(networkID) {
 			if hits, hasHits := hitsByRuleID[rule.ID]; hasHits {
 				hits.Rule = strings.Clone(rule.Name)
 				result.Items = append(result.Items, hits)
