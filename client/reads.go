@@ -12,7 +12,10 @@ func getResource[Resource any](ctx context.Context, c *Client, pathComponents ..
 
 // listResources concatenates all pages of a list. Different pages may be read at different versions.
 func listResources[Item any](ctx context.Context, c *Client, pathComponents ...string) ([]Item, error) {
-	r := transport.Request{Path: transport.BuildPath(pathComponents...)}
+	return listPages[Item](ctx, c, transport.Request{Path: transport.BuildPath(pathComponents...)})
+}
+
+func listPages[Item any](ctx context.Context, c *Client, r transport.Request) ([]Item, error) {
 	items := []Item{}
 	for {
 		page, err := transport.Call[Page[Item]](ctx, c.sender, r)
@@ -85,6 +88,13 @@ func (c *Client) GetPort(ctx context.Context, tenant, name string) (Port, error)
 // ListRules returns all rules of a tenant.
 func (c *Client) ListRules(ctx context.Context, tenant string) ([]Rule, error) {
 	return listResources[Rule](ctx, c, "tenants", tenant, "rules")
+}
+
+// ListNetworkRules returns the rules of one network.
+func (c *Client) ListNetworkRules(ctx context.Context, tenant, network string) ([]Rule, error) {
+	r := transport.Request{Path: transport.BuildPath("tenants", tenant, "rules")}
+	r.SetParameter("network", network)
+	return listPages[Rule](ctx, c, r)
 }
 
 // GetRule returns one rule.
