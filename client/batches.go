@@ -11,8 +11,12 @@ import (
 
 // CreateSession returns the id of a new session. A Queue manages its own.
 func (c *Client) CreateSession(ctx context.Context) (string, error) {
-	session, err := transport.Call[Session](ctx, c.sender, transport.Request{Method: http.MethodPost, Path: transport.BuildPath("sessions"), IsRepeatable: true, IsSessionRequest: true})
+	session, err := c.createSession(ctx)
 	return session.ID, err
+}
+
+func (c *Client) createSession(ctx context.Context) (Session, error) {
+	return transport.Call[Session](ctx, c.sender, transport.Request{Method: http.MethodPost, Path: transport.BuildPath("sessions"), IsRepeatable: true, IsSessionRequest: true})
 }
 
 // CommitBatch applies batch at most once, and returns a result for each transaction. A positive wait delays the results

@@ -84,10 +84,13 @@ func (b *batchSender) sendBatches(ctx context.Context) {
 
 func (b *batchSender) startBatch(ctx context.Context, batch []*Submission) {
 	if len(b.window.batches) == 0 {
+		startTime := time.Now()
 		if err := b.session.prepareBatch(ctx); err != nil {
 			b.failSubmissions(err, batch...)
 			return
 		}
+		// The creation or the check of a session is a commit, so it paces the first batches.
+		b.window.roundTripTime = max(b.window.roundTripTime, time.Since(startTime))
 	}
 	isRetry := slices.ContainsFunc(batch, func(s *Submission) bool { return !b.retryDeadlines[s].IsZero() })
 	b.window.startCall(ctx, b.queue.client, b.session.newBatch(batch), isRetry)

@@ -24,15 +24,16 @@ type queueSession struct {
 	id          string // Empty if there is none.
 	sequence    uint64
 	lastUseTime time.Time
-	// windowSize is the BatchResults.Window of the last response, or 0 after an error.
+	// windowSize is the window of the last response, or 0 after an error.
 	windowSize int
 }
 
 // prepareBatch provides a session for the next batch. No batch may be in flight.
 func (s *queueSession) prepareBatch(ctx context.Context) (err error) {
 	if err = s.checkIfIdle(ctx); err == nil && s.id == "" {
-		s.id, err = s.client.CreateSession(ctx)
-		s.lastUseTime, s.windowSize = time.Now(), 0
+		var session Session
+		session, err = s.client.createSession(ctx)
+		s.id, s.lastUseTime, s.windowSize = session.ID, time.Now(), session.Window
 	}
 	return err
 }

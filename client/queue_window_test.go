@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -148,5 +149,31 @@ func TestSuccessorIsNotRepeatedInASessionThatHasEnded(t *testing.T) {
 		submitForTenants(t, queue, "a")
 		synctest.Wait()
 		commitOnce(t, queue)
+	})
+}
+
+func TestNewSessionUsesItsWindowBeforeTheFirstResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newVirtualClient(t, 1, func(r *http.Request) *http.Response {
+			time.Sleep(roundTripTime)
+			if r.URL.Path == "/v1/sessions" {
+				return newResponse(http.StatusOK, `{"id":"s","window":8}`)
+			}
+			var batch Batch
+			assert.NoError(t, json.UnmarshalRead(r.Body, &batch))
+			return newWindowResponse(batch, 8)
+		}).NewQueue(QueueOptions{})
+		defer queue.Close()
+		for range 30 {
+			submission, submitTime := submitForTenants(t, queue, "a"), time.Now()
+			go func() {
+				_, err := submission.WaitForVersion(t.Context())
+				assert.NoError(t, err)
+				assert.LessOrEqual(t, time.Since(submitTime), 2*roundTripTime)
+			}()
+			time.Sleep(time.Millisecond)
+		}
+		require.NoError(t, queue.Flush(t.Context()))
+		synctest.Wait()
 	})
 }

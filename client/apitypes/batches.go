@@ -22,7 +22,8 @@ const MaxBatchLength = 1000
 
 // A Session orders the batches of one sender.
 type Session struct {
-	ID string `json:"id" doc:"Opaque, and never reused."`
+	ID     string `json:"id" doc:"Opaque, and never reused."`
+	Window int    `json:"window,omitzero" doc:"The number of batches that the session may have in flight. 1 if absent."`
 }
 
 // A Batch is the body of POST /v1/batches. Its transactions are independent, and are applied in order.

@@ -29,7 +29,7 @@ func (s *server) createSession(r *request) (client.Session, error) {
 	id, err := runCommit(context.WithoutCancel(r.Context()), &s.commitTimeout, false, func(ctx context.Context) (string, error) {
 		return s.Replica.CommitSession(ctx, intent.Command{Actor: r.actor, Time: wallclock.Now(), SessionNonce: rand.Text()})
 	})
-	return client.Session{ID: id}, err
+	return client.Session{ID: id, Window: intent.GetSessionWindow(s.Replica.GetSummary().FeatureLevel)}, err
 }
 
 // A batchBody is a client.Batch whose transactions are decoded separately, so that a malformed one rejects only itself.
