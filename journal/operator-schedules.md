@@ -173,7 +173,24 @@ The new excuse was too wide. It dated every observed version before the rollback
 restore. Until a version is reused, an answered write now dates all higher versions; the case "the new history loses the version" failed without that.
 Of 12 schedules with more outages and rollbacks, all then passed, three with the excuse. With replicas that ignored witnesses in elections, one failed `saved_changes`.
 
-## Open: seed 731211
+## Seed 731211
 
-At ba64e30a, seeds 731001 to 731500 passed. In 2 of 17 repeats, seed 731211 violated `writes_resume`. Two rollbacks of one voter left the other two with different histories, and it
-joining. Refusing writes is correct then, but the oracle has no exemption for it. None was added, because a wider exemption needs an independent check.
+At ba64e30a, seeds 731001 to 731500 passed. In 2 of 17 repeats, and later in 2 of 16, seed 731211 violated `writes_resume`. The oracle was wrong.
+
+One voter's disk is rolled back, and it commits with a second voter while the first is down. Another rollback then leaves it without a log. The other two hold different histories, each with
+saved changes, so any write would discard some. Every run reaches that state. Most passed only because a switch had also proved an entry to one of the two, which has an exemption.
+
+| Attempt | Result |
+| --- | --- |
+| Exempt voters that refuse a read because their states differ | It never applied: the read fails earlier, for lack of a quorum. |
+| The same for a write | It never applied: the replica without a log has no token, so its status could not be read. |
+| Recognize that replica by its refusal | It applied, but on busy CPUs 6 of 24 runs failed at an earlier step. The second history had only an election's entry, so no version was reused and no state differed. |
+| **Two voters report another history in their metrics, have different state hashes, and the third is joining after damage** | 36 of 36 runs passed, including the restore of a `--stale` backup. Six of them left out the second history's write on purpose. |
+
+The lost changes must still meet every condition of the undetectable case. When the second history has no change, the product could in principle discard it. It cannot
+know that no further replica held one, so it refuses, and the manual's restore applies. The schedules have since gained steps, so that seed now selects another schedule.
+
+## Public IPs
+
+Routes and virtual IPs were already in the schedules. A public IP's flow enters at the synthetic uplink of every machine. An address is reused only in another network, because an earlier
+flow's rule would otherwise allow it again. A successful reuse counts as the gateways' promise that they have the release, which checks the quarantine.

@@ -162,15 +162,14 @@ func TestOnlyACommitProofExemptsABlockedElection(t *testing.T) {
 
 func TestOnlyAForkWithoutAMajorityExemptsADispute(t *testing.T) {
 	first, second := client.ReplicaStatus{Role: "candidate", StateHash: "a"}, client.ReplicaStatus{Role: "follower", StateHash: "b"}
-	joining, leader := client.ReplicaStatus{}, client.ReplicaStatus{Role: "leader", StateHash: "a"}
+	joining, leader := client.ReplicaStatus{Role: "joining"}, client.ReplicaStatus{Role: "leader", StateHash: "a"}
 	type statuses = []client.ReplicaStatus
-	const dispute, noLog = "the replicas' states differ, and no majority confirms this one's", `replica "c" is in state joining`
 	none, third := []bool{false, false, false}, []bool{false, false, true}
-	firstTwo, all := []string{dispute, dispute, noLog}, []string{dispute, dispute, dispute}
+	firstTwo, all := []bool{true, true, false}, []bool{true, true, true}
 	require.True(t, oracle.IsMajorityLostToFork(statuses{first, second, joining}, third, firstTwo))
 	require.False(t, oracle.IsMajorityLostToFork(statuses{first, second, joining}, none, firstTwo), "an intact replica is joining")
-	require.False(t, oracle.IsMajorityLostToFork(statuses{first, second, joining}, third, []string{"", "", noLog}), "one replica merely lags")
-	require.False(t, oracle.IsMajorityLostToFork(statuses{first, second, joining}, third, []string{dispute, dispute, ""}), "the third is unreachable")
+	require.False(t, oracle.IsMajorityLostToFork(statuses{first, second, joining}, third, none), "one replica merely lags")
+	require.False(t, oracle.IsMajorityLostToFork(statuses{first, second, {}}, third, firstTwo), "the third is unreachable")
 	require.False(t, oracle.IsMajorityLostToFork(statuses{first, first, joining}, third, firstTwo), "the histories are equal")
 	require.False(t, oracle.IsMajorityLostToFork(statuses{first, second, first}, none, all), "a majority has one history")
 	require.False(t, oracle.IsMajorityLostToFork(statuses{leader, second, joining}, third, firstTwo), "a leader exists")

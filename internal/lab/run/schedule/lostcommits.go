@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"norvale.example/fabric/client"
@@ -54,18 +55,33 @@ func (r *run) checkSavedWrites() {
 
 func (r *run) isElectionBlockedByLostCommit() bool {
 	var statuses []client.ReplicaStatus
-	var isDamaged []bool
-	var refusals []string
+	var isDamaged, isDiverged []bool
 	for _, member := range r.listMembers() {
 		statuses, isDamaged = append(statuses, r.readOwnStatus(member)), append(isDamaged, member.isDamaged)
-		err := r.callWithTimeout(requestTimeout, func(ctx context.Context) error {
-			_, err := r.ledger.commitOperations(ctx, member, r.ledger.buildMarker("", 1)...)
-			return err
-		})
-		refusals = append(refusals, fmt.Sprint(err))
+		isDiverged = append(isDiverged, r.reportsDivergence(member))
 	}
-	return oracle.IsElectionBlockedByProof(statuses) || oracle.IsMajorityLostToDivergence(statuses, isDamaged) ||
-		oracle.IsMajorityLostToFork(statuses, isDamaged, refusals)
+	if oracle.IsElectionBlockedByProof(statuses) || oracle.IsMajorityLostToDivergence(statuses, isDamaged) {
+		return true
+	}
+	for index, member := range r.listMembers() {
+		if statuses[index].Role == "" && r.isJoining(member) {
+			statuses[index].Role = "joining"
+		}
+	}
+	return oracle.IsMajorityLostToFork(statuses, isDamaged, isDiverged)
+}
+
+func (r *run) reportsDivergence(member *replica) bool {
+	return r.readMetrics(member.node)["fabric_consensus_diverged_witnesses_total"] > 0
+}
+
+// isJoining is for a replica without a log, which lacks the token that its status needs.
+func (r *run) isJoining(member *replica) bool {
+	err := r.callWithTimeout(requestTimeout, func(ctx context.Context) error {
+		_, err := member.Client.GetLocalStatus(ctx)
+		return err
+	})
+	return err != nil && strings.Contains(err.Error(), "is in state joining")
 }
 
 // listWitnesses returns the machines whose stores hold a lost version, and have held it since startTime.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -298,7 +299,19 @@ func readHistory(ctx context.Context, member *replica) (history []client.History
 // listOverwrittenCommits returns the lost commits that are provable without a quorum.
 func (r *run) listOverwrittenCommits() []*write {
 	lost := r.ledger.listOverwritten()
-	return append(lost, r.listReusedVersions(lost, nil)...)
+	if lost = append(lost, r.listReusedVersions(lost, nil)...); len(lost) > 0 || r.recovery.rollbackStep == 0 {
+		return lost
+	}
+	// A history that has only the entries of an election reuses no version. Its holder lacks the other history's changes.
+	holders := filterItems(r.listMembers(), r.reportsDivergence)
+	if len(holders) < 2 {
+		return nil
+	}
+	commonVersion := uint64(math.MaxUint64)
+	for _, holder := range holders {
+		commonVersion = min(commonVersion, r.readOwnStatus(holder).Version)
+	}
+	return filterItems(r.ledger.listWrites(), func(w *write) bool { return w.version > commonVersion })
 }
 
 // listLostWrites returns the saved transactions and the observed commits that history lacks.

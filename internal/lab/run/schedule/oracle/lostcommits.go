@@ -57,22 +57,17 @@ func IsMajorityLostToDivergence(statuses []apitypes.ReplicaStatus, isDamaged []b
 	return divergedCount > 0 && remainingCount > voterCount/2 && remainingCount-damagedCount <= voterCount/2
 }
 
-// These are in the refusal of a write. A joining replica may lack the token that its status needs.
-const (
-	disputeRefusal = "the replicas' states differ"
-	joiningRefusal = "is in state joining"
-)
-
 // IsMajorityLostToFork reports whether every voter either holds one of several histories, none of which a majority has, or is
-// joining after damage. A write would then discard the saved changes of one history. The other slices are indexed like statuses.
-func IsMajorityLostToFork(statuses []apitypes.ReplicaStatus, isDamaged []bool, refusals []string) bool {
+// joining after damage. A write would then discard the commits of one history. isDiverged, which is indexed like statuses,
+// means that the replica has reported another history.
+func IsMajorityLostToFork(statuses []apitypes.ReplicaStatus, isDamaged, isDiverged []bool) bool {
 	voterCount, holderCounts := 0, map[string]int{} // By state hash.
 	for index, status := range statuses {
 		switch {
 		case status.Role == "learner":
 			continue
-		case strings.Contains(refusals[index], joiningRefusal) && isDamaged[index]:
-		case status.Role != "leader" && strings.Contains(refusals[index], disputeRefusal) && status.StateHash != "":
+		case status.Role == "joining" && isDamaged[index]:
+		case status.Role != "leader" && isDiverged[index] && status.StateHash != "":
 			holderCounts[status.StateHash]++
 		default:
 			return false
