@@ -23,7 +23,7 @@ func main() {
 	defer runtime.KeepAlive(configureGarbageCollector())
 	root := &cobra.Command{Use: "fabric-switch", Short: "The virtual switch of one host"}
 	root.AddCommand(newEnrollCommand(), newRunCommand(), newReservePortsCommand(), newHoldTunnelPortCommand(), newWatchGatewayCommand())
-	root.AddCommand(newLibvirtCommand(), newHostTokenCommand())
+	root.AddCommand(newLibvirtCommand(), newHostTokenCommand(), newMetadataCommand(), newConfigureNamespaceCommand())
 	daemon.Main(root)
 }
 
@@ -123,11 +123,13 @@ func newRunCommand() *cobra.Command {
 			config.Datapath.ReportStarvation = newStarvationHandler()
 			config.Datapath.TunnelHolderPath = vswitch.GetTunnelHolderPath(config.CredentialsDirectory)
 			config.Datapath.WatchdogCommand = []string{"/proc/self/exe", watchGatewayCommand} // An upgrade may have replaced the file.
+			completeServiceOptions(&config)
 			return vswitch.Run(command.Context(), config)
 		},
 	}
 	config.Logger = daemon.AddLogFlag(command)
 	addHostFlags(command, &config.CredentialsDirectory, &config.Datapath.TunnelAddress)
+	addServiceFlags(command.Flags(), &config.Datapath.Services)
 	flags := command.Flags()
 	flags.StringVar(&config.StateDirectory, "state-directory", defaultStateDirectory, "directory of the table store")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", os.Getenv("RUNTIME_DIRECTORY"),

@@ -77,6 +77,7 @@ func (f *forwarder) listReadinessChecks() []monitoring.Check {
 		{Name: "tunnel", Run: func(context.Context) error { return f.datapath.CheckTunnel() }},
 		{Name: "connection_file", Run: func(context.Context) error { return f.datapath.CheckConnectionFile() }},
 		{Name: "devices", Run: func(context.Context) error { return f.datapath.CheckDevices() }},
+		{Name: "services", Run: func(context.Context) error { return f.datapath.CheckServices() }},
 		{Name: "gateway", Run: func(context.Context) error {
 			_, err := f.datapath.CheckGateway()
 			return err

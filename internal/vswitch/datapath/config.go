@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	"norvale.example/fabric/internal/vswitch/datapath/migration"
+	"norvale.example/fabric/internal/vswitch/services"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -48,6 +49,8 @@ type Config struct {
 	LiveUsagePath, UsageCheckpointPath string
 	// FlowLogPath gets the flows of logged rules. Without it, they count as lost.
 	FlowLogPath string
+	// Services configures DNS and the metadata service.
+	Services services.Options
 	// WorkerCount is the number of forwarding goroutines. Zero means 1.
 	WorkerCount int
 	// ReportStarvation, if set, is called repeatedly by each worker that lacks CPU time.

@@ -37,6 +37,7 @@ type Datapath struct {
 	trackingState
 	accountingState
 	gatewayRole
+	guestServices
 	// taps is nil unless Config.EnableTAP is set.
 	taps *tap.Manager
 	// syntheticSockets has at most one element.
@@ -66,7 +67,8 @@ func New(config Config) (*Datapath, error) {
 		defer file.Close()
 	}
 	steps := []func() error{
-		d.openAccounting, d.openUnderlay, d.createOwnershipTracker, d.openSyntheticSocket, d.openConnections, d.createWorkers, d.initializeGuestMTU, d.createTAPManager, d.createGatewayManager,
+		d.openAccounting, d.createServices, d.openUnderlay, d.createOwnershipTracker, d.openSyntheticSocket, d.openConnections,
+		d.createWorkers, d.initializeGuestMTU, d.createTAPManager, d.createGatewayManager,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -95,6 +97,7 @@ func (d *Datapath) Run(ctx context.Context) error {
 	d.underlay.FollowRoutes(ctx, group)
 	group.Go(func() error { return daemon.RunOnSignal(ctx, d.pathsChanged, d.exemptUnreachableEntries) })
 	group.Go(func() error { return d.ownership.Run(ctx) })
+	group.Go(func() error { d.services.Run(ctx); return nil })
 	isDedicated := runtime.GOMAXPROCS(0) > len(d.workers)
 	for _, current := range d.workers {
 		group.Go(func() error { return current.run(isDedicated) })
@@ -125,6 +128,7 @@ func (d *Datapath) Publish(table *flowtable.Table) {
 	changedPortIDs := table.ListChangedLocalPorts(previous)
 	d.updateTracking(table, changedPortIDs)
 	d.ledger.RemoveDepartedPorts(table, changedPortIDs)
+	d.services.RemoveDepartedPorts(table, changedPortIDs)
 	d.updateOutside(table)
 	d.ownership.NoteTable(table)
 	if d.taps != nil && len(changedPortIDs) > 0 {

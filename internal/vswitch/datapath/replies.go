@@ -38,15 +38,22 @@ func (w *worker) handleUnforwardedFrame(f *frame, result *flowcache.Result) {
 		w.copyToCandidates(f)
 		return
 	}
-	w.trackUndeliverableFrame(f)
 	request := w.newGatewayRequest(f)
-	if result.NextHop != flowtable.NextHopService || !w.sendReply(f, request.AnswerIPv4(w.replyBuffer, &f.header)) {
-		w.countTableDrop(f, result.Drop)
+	if result.NextHop == flowtable.NextHopService && (w.submitToService(f, result) || w.sendReply(f, request.AnswerIPv4(w.replyBuffer, &f.header))) {
+		return
+	}
+	w.trackUndeliverableFrame(f)
+	w.countTableDrop(f, result.Drop)
+	if result.Drop == flowtable.DropNoDestination && !f.origin.IsTunnel {
+		w.sendReply(f, request.AnswerUnreachable(w.replyBuffer, &f.header))
 	}
 }
 
 func (w *worker) newGatewayRequest(f *frame) responder.Request {
-	return responder.Request{Table: w.state.table, PortID: f.origin.SourcePortID, Frame: f.data, MaxMTU: w.datapath.GetGuestMTU()}
+	return responder.Request{
+		Table: w.state.table, PortID: f.origin.SourcePortID, Frame: f.data, MaxMTU: w.datapath.GetGuestMTU(),
+		HasResolvers: len(w.datapath.config.Services.Resolvers) > 0,
+	}
 }
 
 // sendReply delivers reply, which extends replyBuffer, to the sender of request. It returns false for nil.

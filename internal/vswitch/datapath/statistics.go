@@ -122,6 +122,7 @@ func (d *Datapath) GetStatistics() Statistics {
 	}
 	logged := d.flowLog.GetStatistics()
 	totals[flowLogRecords], totals[unloggedPackets] = logged.RecordCount, logged.LostPacketCount
+	d.services.AddCounters(statistics.Counters)
 	d.addTrackingStatistics(&statistics, &totals)
 	for _, current := range d.workers {
 		statistics.CachedFlowCount += current.counters.addPublished(&totals)

@@ -117,6 +117,7 @@ func (w *worker) processBatch(tokens []uint64) (hasMore bool) {
 	w.beginTracking()
 	w.timer.update()
 	w.serveVirtualIPs()
+	hasMore = w.deliverServiceReplies()
 	for _, token := range tokens {
 		switch token {
 		case tunnelToken:

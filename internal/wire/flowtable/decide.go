@@ -65,8 +65,8 @@ type Decision struct {
 	// ReverseAllowed is set if the table allows the reverse flow. After a policy drop,
 	// the packet then passes if it is a reply on a tracked connection.
 	ReverseAllowed bool
-	// IsGatewayPing is set by TraceFlow if the switch answers the packet itself.
-	IsGatewayPing bool
+	// IsAnswered is set by TraceFlow if the switch answers the packet itself.
+	IsAnswered bool
 	// Source, Destination, Translation and Verdict are valid with NextHopEndpoint. An outside end has only an ID: see NewOutsideID.
 	Source, Destination Endpoint
 	Translation         Translation

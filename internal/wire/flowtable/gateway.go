@@ -35,14 +35,15 @@ func (t *Table) IsGateway(networkID uint64, address netip.Addr) bool {
 	return false
 }
 
-// TraceFlow is Decide for a diagnosis. It also sets IsGatewayPing.
+// TraceFlow is Decide for a diagnosis. It also sets IsAnswered.
 // A flow from an outside id without a tunnel source asks whether a gateway maps its destination to that id and port.
 func (t *Table) TraceFlow(flow *Flow) Decision {
 	if IsOutsideID(flow.SourcePortID) && !flow.TunnelSource.IsValid() {
 		return Decision{Drop: t.traceMapping(flow)}
 	}
 	decision := t.Decide(flow)
-	decision.IsGatewayPing = decision.NextHop == NextHopService && decision.Drop == DropNoDestination && flow.Protocol == protocolICMP &&
-		flow.ICMPType == ICMPEchoRequest && flow.DestinationIP != broadcastIP
+	isPing := flow.Protocol == protocolICMP && flow.ICMPType == ICMPEchoRequest && flow.DestinationIP != broadcastIP
+	decision.IsAnswered = decision.NextHop == NextHopService && decision.Drop == DropNoDestination &&
+		(isPing || flow.SelectService(&decision.Source) != ServiceNone)
 	return decision
 }

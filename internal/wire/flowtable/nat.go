@@ -136,7 +136,7 @@ func (t *Table) resolveInbound(flow *Flow, decision *Decision) DropReason {
 		flow.DestinationIP != netip.AddrFrom4(nat.PublicIP) && t.GetOutsideID(destination, flow.DestinationIP) != flow.SourcePortID {
 		return DropStaleTunnel
 	}
-	if !t.isOutsideAddress(destination.NetworkID, flow.SourceIP) || installed.isFromRoutedPrefix(flow) {
+	if !t.IsOutsideAddress(destination.NetworkID, flow.SourceIP) || installed.isFromRoutedPrefix(flow) {
 		return DropSpoofedSource
 	}
 	decision.Source, decision.Translation.NAT = Endpoint{ID: flow.SourcePortID}, nat
@@ -156,8 +156,8 @@ func (t *Table) checkGateway(flow *Flow) DropReason {
 	return reason
 }
 
-// isOutsideAddress reports whether address is routable unicast, and in the CIDRs of neither the network nor a peer.
-func (t *Table) isOutsideAddress(networkID uint64, address netip.Addr) bool {
+// IsOutsideAddress reports whether address is routable unicast, and in the CIDRs of neither the network nor a peer.
+func (t *Table) IsOutsideAddress(networkID uint64, address netip.Addr) bool {
 	installed, found := t.segments.Get(networkID)
 	fields, hasNetwork := t.openNetwork(networkID)
 	if !found || !hasNetwork || !address.Is4() || !address.IsGlobalUnicast() {

@@ -31,7 +31,7 @@ func (t *Table) resolveNextHop(flow *Flow, decision *Decision) DropReason {
 		return installed.resolveEntry(entry, decision)
 	case flow.isMulticastAdvertisement():
 		return installed.resolveAdvertisement(flow, decision)
-	case t.isOutsideAddress(decision.Source.NetworkID, flow.DestinationIP):
+	case t.IsOutsideAddress(decision.Source.NetworkID, flow.DestinationIP):
 		return t.resolveRoute(installed, flow, decision)
 	default:
 		return DropNoDestination
@@ -71,7 +71,7 @@ func (t *Table) resolveTunnelNextHop(flow *Flow, decision *Decision) DropReason 
 // isToService reports whether an enabled local port addresses its switch. It ignores the source IP, which a DHCP client lacks.
 func (t *Table) isToService(flow *Flow, source *Endpoint) bool {
 	return source.ID != 0 && !source.Disabled && source.MAC == flow.SourceMAC &&
-		(flow.DestinationIP == broadcastIP || t.IsGateway(source.NetworkID, flow.DestinationIP))
+		(flow.DestinationIP == broadcastIP || flow.DestinationIP == MetadataAddress.Addr() || t.IsGateway(source.NetworkID, flow.DestinationIP))
 }
 
 // HasPath reports whether only the rules decide a packet of a local port for destinationID.

@@ -65,7 +65,7 @@ func (s *segment) isNextHop(route *Route, portID uint64) bool {
 
 // isRoutedSource reports whether an outside address is in the prefix of a route whose next hop is source.
 func (t *Table) isRoutedSource(installed *segment, source *Endpoint, address netip.Addr) bool {
-	if !t.isOutsideAddress(source.NetworkID, address) {
+	if !t.IsOutsideAddress(source.NetworkID, address) {
 		return false
 	}
 	route, found := installed.findRoute(address, address.BitLen())
@@ -115,7 +115,7 @@ func (s *segment) isFromRoutedPrefix(flow *Flow) bool {
 
 // acceptsRoutedPacket reports whether the local decision.Destination is the next hop for a tunnel packet of flow.
 func (t *Table) acceptsRoutedPacket(installed *segment, flow *Flow, decision *Decision) bool {
-	if !t.isOutsideAddress(decision.Destination.NetworkID, flow.DestinationIP) {
+	if !t.IsOutsideAddress(decision.Destination.NetworkID, flow.DestinationIP) {
 		return false
 	}
 	route, found := installed.findRoute(flow.DestinationIP, flow.DestinationIP.BitLen())

@@ -73,7 +73,7 @@ func AnswerTraceRequest(table *flowtable.Table, request *DiagnosticRequest, prob
 
 // NewDecision converts a table's decision.
 func NewDecision(decision *flowtable.Decision) *Decision {
-	if decision.IsGatewayPing {
+	if decision.IsAnswered {
 		return &Decision{DropReason: ReasonGateway}
 	}
 	converted := &Decision{RouteName: decision.RouteName}

@@ -10,6 +10,12 @@ const (
 	udpChecksumOffset       = 6
 )
 
+// Codes of ICMPDestinationUnreachable.
+const (
+	ICMPNetworkUnreachable = 0
+	ICMPPortUnreachable    = 3
+)
+
 // Addresses are the Ethernet and IP addresses of a frame that the switch originates.
 type Addresses struct {
 	SourceMAC, DestinationMAC [6]byte
@@ -29,6 +35,17 @@ func (a *Addresses) AppendUDP(buffer []byte, sourcePort, destinationPort uint16,
 	return buffer
 }
 
+// AppendTCP appends a frame with a copy of segment, which gets other ports and a new checksum.
+func (a *Addresses) AppendTCP(buffer []byte, sourcePort, destinationPort uint16, segment []byte) []byte {
+	buffer, ip := a.appendIPv4(buffer, ProtocolTCP, len(segment))
+	tcp := ip[IPv4HeaderSize:]
+	copy(tcp, segment)
+	byteOrder.PutUint16(tcp, sourcePort)
+	byteOrder.PutUint16(tcp[2:], destinationPort)
+	setChecksum(tcp, tcpChecksumOffset, sumPseudoHeader(ip, len(tcp)))
+	return buffer
+}
+
 // AppendEchoReply appends the frame that answers the ICMP message echoRequest.
 func (a *Addresses) AppendEchoReply(buffer, echoRequest []byte) []byte {
 	buffer, ip := a.appendIPv4(buffer, ProtocolICMP, len(echoRequest))
@@ -41,10 +58,19 @@ func (a *Addresses) AppendEchoReply(buffer, echoRequest []byte) []byte {
 
 // AppendFragmentationNeeded appends the ICMP error which says that frame, described by header, exceeds mtu.
 func (a *Addresses) AppendFragmentationNeeded(buffer, frame []byte, header *Header, mtu int) []byte {
+	return a.appendUnreachable(buffer, frame, header, icmpFragmentationNeeded, mtu)
+}
+
+// AppendUnreachable appends the ICMP error which says that frame, described by header, has no destination.
+func (a *Addresses) AppendUnreachable(buffer, frame []byte, header *Header, code uint8) []byte {
+	return a.appendUnreachable(buffer, frame, header, code, 0)
+}
+
+func (a *Addresses) appendUnreachable(buffer, frame []byte, header *Header, code uint8, mtu int) []byte {
 	quoted := frame[EthernetHeaderSize:min(header.End, header.TransportOffset+quotedPayloadSize)]
 	buffer, ip := a.appendIPv4(buffer, ProtocolICMP, ICMPHeaderSize+len(quoted))
 	icmp := ip[IPv4HeaderSize:]
-	icmp[0], icmp[1] = ICMPDestinationUnreachable, icmpFragmentationNeeded
+	icmp[0], icmp[1] = ICMPDestinationUnreachable, code
 	byteOrder.PutUint16(icmp[6:], uint16(mtu))
 	copy(icmp[ICMPHeaderSize:], quoted)
 	setChecksum(icmp, icmpChecksumOffset, 0)

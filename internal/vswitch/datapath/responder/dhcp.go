@@ -1,7 +1,6 @@
 package responder
 
 import (
-	"cmp"
 	"encoding/binary"
 	"net"
 	"net/netip"
@@ -21,11 +20,14 @@ const (
 	minReplyLimit = 576
 	// maxRouteCount fits minReplyLimit unless the request has long options. The default route covers the remaining peers.
 	maxRouteCount = 20
+	// maxRouteCountWithoutDefault fits the 255 bytes of one option, because few clients join several (RFC 3396).
+	maxRouteCountWithoutDefault = 27
 )
 
 var (
-	broadcastMAC = [6]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
-	defaultRoute = netip.PrefixFrom(netip.IPv4Unspecified(), 0)
+	broadcastMAC  = [6]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+	defaultRoute  = netip.PrefixFrom(netip.IPv4Unspecified(), 0)
+	metadataRoute = netip.PrefixFrom(flowtable.MetadataAddress.Addr(), 32)
 )
 
 // A lease is derived from the table for every request.
@@ -34,6 +36,7 @@ type lease struct {
 	subnet  netip.Prefix
 	network flowtable.Network
 	gateway net.IP
+	dnsName string
 }
 
 func (r *Request) answerDHCP(buffer, payload []byte) []byte {
@@ -79,18 +82,23 @@ func (r *Request) answerDHCP(buffer, payload []byte) []byte {
 	return addresses.AppendUDP(buffer, dhcpv4.ServerPort, dhcpv4.ClientPort, encoded)
 }
 
-// encodeReply omits the last routes to peers until reply has at most maxSize bytes. It returns nil if
+// encodeReply omits the last routes to peers, and then the names, until reply has at most maxSize bytes. It returns nil if
 // that does not suffice, because a reply echoes options of the request, such as the client identifier.
 func encodeReply(reply *dhcpv4.DHCPv4, maxSize int) []byte {
-	encoded := reply.ToBytes()
 	routes := reply.ClasslessStaticRoute()
-	for excess := len(encoded) - maxSize; excess > 0 && len(routes) > 1; {
+	excess := len(reply.ToBytes()) - maxSize
+	for ; excess > 0 && len(routes) > 1; routes = slices.Delete(routes, len(routes)-2, len(routes)-1) { // The last one is required.
 		excess -= len(dhcpv4.Routes(routes[len(routes)-2 : len(routes)-1]).ToBytes())
-		routes = slices.Delete(routes, len(routes)-2, len(routes)-1) // The last one is the default route.
 	}
-	if len(encoded) > maxSize && len(routes) > 0 {
+	if len(routes) > 0 {
 		reply.UpdateOption(dhcpv4.OptClasslessStaticRoute(routes...))
-		encoded = reply.ToBytes()
+	}
+	encoded := reply.ToBytes()
+	for _, code := range []dhcpv4.OptionCode{dhcpv4.OptionHostName, dhcpv4.OptionDomainName} {
+		if len(encoded) > maxSize {
+			reply.DeleteOption(code)
+			encoded = reply.ToBytes()
+		}
 	}
 	if len(encoded) > maxSize {
 		return nil
@@ -106,7 +114,7 @@ func (r *Request) getLease() (lease, bool) {
 	}
 	network, _ := r.Table.GetNetwork(port.NetworkID)
 	subnet, found := flowtable.FindSubnet(&network, port.Addresses[index])
-	return lease{port.Addresses[index], subnet, network, flowtable.GetGatewayIP(subnet).AsSlice()}, found
+	return lease{port.Addresses[index], subnet, network, flowtable.GetGatewayIP(subnet).AsSlice(), port.DNSName}, found
 }
 
 func (l *lease) getReplyType(request *dhcpv4.DHCPv4) dhcpv4.MessageType {
@@ -133,40 +141,62 @@ func (l *lease) getReplyType(request *dhcpv4.DHCPv4) dhcpv4.MessageType {
 }
 
 func (r *Request) addNetworkOptions(reply *dhcpv4.DHCPv4, offered *lease) {
-	mtu := min(cmp.Or(int(offered.network.MTU), r.MaxMTU), r.MaxMTU)
+	mtu := offered.network.GetGuestMTU(r.MaxMTU)
 	reply.UpdateOption(dhcpv4.OptSubnetMask(toIPNet(offered.subnet).Mask))
-	reply.UpdateOption(dhcpv4.OptRouter(offered.gateway))
 	reply.UpdateOption(dhcpv4.OptGeneric(dhcpv4.OptionInterfaceMTU, binary.BigEndian.AppendUint16(nil, uint16(mtu))))
+	if !offered.network.OmitsDefaultRoute {
+		reply.UpdateOption(dhcpv4.OptRouter(offered.gateway))
+	}
+	if routes := r.listRoutes(offered); len(routes) > 0 {
+		reply.UpdateOption(dhcpv4.OptClasslessStaticRoute(routes...))
+	}
+	r.addDNSOptions(reply, offered)
+}
+
+// addDNSOptions announces the gateway only if something has enabled DNS. It would otherwise
+// replace the server that a guest has from another interface with one that resolves nothing.
+func (r *Request) addDNSOptions(reply *dhcpv4.DHCPv4, offered *lease) {
 	var servers []net.IP
 	for _, server := range offered.network.DNSServers {
 		if server.Is4() {
 			servers = append(servers, server.AsSlice())
 		}
 	}
+	hasNames := offered.network.DNSDomain != "" || offered.dnsName != ""
+	if len(servers) == 0 && (hasNames || r.HasResolvers) {
+		servers = append(servers, offered.gateway)
+	}
 	if len(servers) > 0 {
 		reply.UpdateOption(dhcpv4.OptDNS(servers...))
 	}
-	if routes := r.listRoutes(offered); len(routes) > 0 {
-		reply.UpdateOption(dhcpv4.OptClasslessStaticRoute(routes...))
+	if offered.network.DNSDomain != "" || slices.ContainsFunc(servers, offered.gateway.Equal) {
+		reply.UpdateOption(dhcpv4.OptDomainName(offered.network.GetDNSDomain()))
+	}
+	if offered.dnsName != "" {
+		reply.UpdateOption(dhcpv4.OptHostName(offered.dnsName))
 	}
 }
 
+// listRoutes ends with the default route or, in a network without one, with the route to the metadata service.
 func (r *Request) listRoutes(offered *lease) []*dhcpv4.Route {
-	destinations := slices.Clone(offered.network.CIDRs)
+	destinations, last, maxCount := slices.Clone(offered.network.CIDRs), defaultRoute, maxRouteCount
 	for _, peer := range r.Table.ListPeers(offered.network.ID) {
 		destinations = append(destinations, peer.CIDRs...)
 	}
+	if offered.network.OmitsDefaultRoute {
+		destinations, last, maxCount = append(destinations, r.Table.ListRoutedPrefixes(offered.network.ID)...), metadataRoute, maxRouteCountWithoutDefault
+	}
 	var routes []*dhcpv4.Route
 	for _, destination := range destinations {
-		if destination != offered.subnet && destination.Addr().Is4() && len(routes) < maxRouteCount {
+		if destination != offered.subnet && destination != defaultRoute && destination.Addr().Is4() && len(routes) < maxCount {
 			routes = append(routes, &dhcpv4.Route{Dest: toIPNet(destination), Router: offered.gateway})
 		}
 	}
-	if len(routes) == 0 {
+	if len(routes) == 0 && last == defaultRoute {
 		return nil
 	}
 	// A client that accepts this option ignores the router option (RFC 3442).
-	return append(routes, &dhcpv4.Route{Dest: toIPNet(defaultRoute), Router: offered.gateway})
+	return append(routes, &dhcpv4.Route{Dest: toIPNet(last), Router: offered.gateway})
 }
 
 func toIPNet(prefix netip.Prefix) *net.IPNet {

@@ -19,6 +19,8 @@ type Request struct {
 	Frame  []byte
 	// MaxMTU is the largest MTU that the underlay permits.
 	MaxMTU int
+	// HasResolvers means that the switch's DNS server resolves outside names.
+	HasResolvers bool
 }
 
 // AnswerARP appends the reply to an ARP frame to buffer, or returns nil.
@@ -36,7 +38,8 @@ func (r *Request) AnswerARP(buffer []byte) []byte {
 	// A virtual IP has the gateway's MAC, so that no failover makes a cache entry stale. A candidate may test whether it is free.
 	virtualIPID, isCandidate := r.Table.FindVirtualIP(&sender, netip.AddrFrom4(arp.TargetIP))
 	isConflictTest := arp.SenderIP == [4]byte{} || arp.SenderIP == arp.TargetIP
-	if virtualIPID != 0 && (!isCandidate || !isConflictTest) || r.Table.IsGateway(sender.NetworkID, netip.AddrFrom4(arp.TargetIP)) {
+	isMetadata := arp.TargetIP == flowtable.MetadataAddress.Addr().As4() // A guest may have a route that makes it a neighbor.
+	if virtualIPID != 0 && (!isCandidate || !isConflictTest) || isMetadata || r.Table.IsGateway(sender.NetworkID, netip.AddrFrom4(arp.TargetIP)) {
 		return arp.AppendReply(buffer, flowtable.GatewayMAC)
 	}
 	return nil
@@ -94,19 +97,39 @@ func (r *Request) AnswerIPv4(buffer []byte, header *packet.Header) []byte {
 
 // AnswerOversized appends "fragmentation needed" for an allowed frame that exceeds MaxMTU to buffer, or returns nil.
 func (r *Request) AnswerOversized(buffer []byte, header *packet.Header) []byte {
-	if header.IsICMPError() || header.FragmentOffset > 0 {
-		return nil // RFC 1122, section 3.2.2.
-	}
 	sender, _ := r.getSender()
-	gatewayIP, found := r.findGatewayIP(&sender, header.SourceIP.ToAddr())
-	if !found {
+	if addresses, isPermitted := r.getErrorAddresses(&sender, header); isPermitted {
+		return addresses.AppendFragmentationNeeded(buffer, r.Frame, header, r.MaxMTU)
+	}
+	return nil
+}
+
+// AnswerUnreachable appends an ICMP error for a frame with flowtable.DropNoDestination to buffer, or returns nil. An address of
+// the network or a peer gets none: its port may be about to appear, and an error would end a connection attempt that a retry completes.
+func (r *Request) AnswerUnreachable(buffer []byte, header *packet.Header) []byte {
+	sender, isValid := r.getSender()
+	destination, code := header.DestinationIP.ToAddr(), uint8(packet.ICMPNetworkUnreachable)
+	switch {
+	case !isValid:
+		return nil
+	case destination == flowtable.MetadataAddress.Addr() || r.Table.IsGateway(sender.NetworkID, destination):
+		if code = packet.ICMPPortUnreachable; header.IsFragment() || header.Protocol != packet.ProtocolTCP && header.Protocol != packet.ProtocolUDP {
+			return nil
+		}
+	case !r.Table.IsOutsideAddress(sender.NetworkID, destination):
 		return nil
 	}
-	addresses := packet.Addresses{
-		SourceMAC: flowtable.GatewayMAC, DestinationMAC: sender.MAC,
-		SourceIP: gatewayIP, DestinationIP: header.SourceIP.As4(),
+	if addresses, isPermitted := r.getErrorAddresses(&sender, header); isPermitted {
+		return addresses.AppendUnreachable(buffer, r.Frame, header, code)
 	}
-	return addresses.AppendFragmentationNeeded(buffer, r.Frame, header, r.MaxMTU)
+	return nil
+}
+
+// getErrorAddresses returns false if the frame must cause no ICMP error (RFC 1122, section 3.2.2).
+func (r *Request) getErrorAddresses(sender *flowtable.Endpoint, header *packet.Header) (addresses packet.Addresses, isPermitted bool) {
+	gatewayIP, found := r.findGatewayIP(sender, header.SourceIP.ToAddr())
+	addresses = packet.Addresses{SourceMAC: flowtable.GatewayMAC, DestinationMAC: sender.MAC, SourceIP: gatewayIP, DestinationIP: header.SourceIP.As4()}
+	return addresses, found && !header.IsICMPError() && header.FragmentOffset == 0
 }
 
 func (r *Request) getSender() (sender flowtable.Endpoint, isValid bool) {

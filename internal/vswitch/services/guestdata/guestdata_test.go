@@ -42,3 +42,28 @@ func TestPutFollowsNoLinkOutOfTheParent(t *testing.T) {
 	require.Error(t, Directory(link).Put(7, Data{}))
 	require.NoFileExists(t, filepath.Join(target, "7.json"))
 }
+
+const testKey = "ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAIAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA user@example"
+
+func TestParsePublicKeys(t *testing.T) {
+	actual, err := ParsePublicKeys([]byte("\ufeff# Keys\r\n\r\n " + testKey + " \r\n" + testKey))
+	require.NoError(t, err)
+	require.Equal(t, []string{testKey, testKey}, actual)
+	_, err = ParsePublicKeys([]byte(testKey + "\n" + testKey[:40]))
+	require.ErrorContains(t, err, "line 2 is no SSH public key")
+	_, err = ParsePublicKeys([]byte("-----BEGIN OPENSSH PRIVATE KEY-----\n"))
+	require.ErrorContains(t, err, "this is a private key")
+}
+
+func TestNormalizeUserData(t *testing.T) {
+	for input, expected := range map[string]string{
+		"\ufeff#!/bin/sh\r\ntrue\r\n": "#!/bin/sh\ntrue\n",
+		"\xff\xfe#\x00!\x00":          "#!",
+		"#!/bin/sh\necho '\r\n'":      "#!/bin/sh\necho '\r\n'",
+		"\x1f\x8b\xff\r\n":            "\x1f\x8b\xff\r\n",
+	} {
+		actual, err := NormalizeUserData([]byte(input))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(actual))
+	}
+}
