@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,7 +72,7 @@ func (b *benchmark) commitAsAllTenants(ctx context.Context) (string, error) {
 				_, err := sender.sendRequest(ctx, http.MethodPost, "/v1/transactions", fmt.Sprintf(`{"operations": [{"tenant": %q, "type": %s}]}`, tenant, operation))
 				if durations[index] = time.Since(dueTime); err != nil {
 					mutex.Lock()
-					failures[fmt.Sprintf("%.10s", err)]++
+					failures[describeFailure(err)]++
 					mutex.Unlock()
 				}
 			}
@@ -82,3 +83,8 @@ func (b *benchmark) commitAsAllTenants(ctx context.Context) (string, error) {
 	return fmt.Sprintf("%d tenants, %.0f changes/s, failures %v; p50 %v, p99 %v, slowest %v", len(tenants), float64(len(durations))/time.Since(startTime).Seconds(),
 		failures, durations[len(durations)/2], durations[len(durations)*99/100], durations[len(durations)-1]), err
 }
+
+var namePattern = regexp.MustCompile(`\\".*?\\"`)
+
+// describeFailure leaves out the names in err, so that failures of one cause are equal.
+func describeFailure(err error) string { return namePattern.ReplaceAllString(err.Error(), "") }

@@ -67,7 +67,7 @@ func readCPUSeconds() (stolen, total float64) {
 func (b *benchmark) reportStep(ctx context.Context, name string, measure func(context.Context) (string, error)) error {
 	var profiling sync.WaitGroup
 	defer profiling.Wait()
-	if b.profileDirectory != "" && (name == "load" || name == "commit") {
+	if b.profileDirectory != "" && (name == "load" || name == "commit" || name == "tenants") {
 		profiling.Go(func() { b.saveProfile(name+".pprof", "profile?seconds=10") })
 		profiling.Go(func() { b.saveProfile(name+".allocs", "allocs?seconds=10") })
 	}

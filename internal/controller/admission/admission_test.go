@@ -3,10 +3,13 @@ package admission
 import (
 	"context"
 	"maps"
+	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -131,5 +134,33 @@ func TestSchedulerRemovesCanceledAndExpiredWaiters(t *testing.T) {
 
 		time.Sleep(10 * loadTimeConstant)
 		require.NoError(t, s.Acquire(t.Context(), s.heavy, 1), "the load has decayed")
+	})
+}
+
+// With more light tenants than LightWindow, the count in progress never falls to Window.
+func TestSchedulerServesLightTenantsInTheOrderOfArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const senderCount, commitDuration = 40, 10 * time.Millisecond
+		config := SchedulerConfig{Window: 4, CostWindow: 100, LightWindow: 20, LightLoad: 10, QueueLength: 100, QueueTimeout: time.Second}
+		s := NewScheduler(config)
+		var senders sync.WaitGroup
+		defer senders.Wait()
+		for senderIndex := range senderCount {
+			senders.Go(func() {
+				time.Sleep(time.Duration(senderIndex) * commitDuration / senderCount)
+				for index := range 200 {
+					startTime := time.Now()
+					if !assert.NoError(t, s.Acquire(t.Context(), fmt.Sprint(senderIndex, "-", index%(10+senderIndex)), 1)) {
+						return
+					}
+					waitDuration := time.Since(startTime)
+					time.Sleep(commitDuration)
+					s.Release(1)
+					if !assert.LessOrEqual(t, waitDuration, commitDuration) {
+						return
+					}
+				}
+			})
+		}
 	})
 }

@@ -34,7 +34,7 @@ type SchedulerConfig struct {
 }
 
 // A Scheduler keeps a backlog out of the commit pipeline, which is first in, first out. The backlog waits
-// here instead, in ascending order of each tenant's load: its exponentially decayed offered cost.
+// here instead, in ascending order of each tenant's load: its exponentially decayed offered cost. Light tenants wait in the order of arrival.
 type Scheduler struct {
 	config    SchedulerConfig
 	startTime time.Time
@@ -94,16 +94,17 @@ func (s *Scheduler) Release(cost int) {
 	defer s.mutex.Unlock()
 	s.activeCount--
 	s.activeCost -= cost
-	for s.isWindowOpen() && s.queue.Len() > 0 {
-		lightest, _ := s.queue.PopMin()
+	for lightest, exists := s.queue.Min(); exists && s.isWindowOpen(lightest.load); lightest, exists = s.queue.Min() {
+		s.queue.PopMin()
 		s.activeCount++
 		s.activeCost += lightest.cost
 		lightest.decision <- nil
 	}
 }
 
-func (s *Scheduler) isWindowOpen() bool {
-	return s.activeCount < s.config.Window && s.activeCost < s.config.CostWindow
+func (s *Scheduler) isWindowOpen(load float64) bool {
+	return s.activeCount < s.config.Window && s.activeCost < s.config.CostWindow ||
+		load <= s.config.LightLoad && s.activeCount < s.config.LightWindow
 }
 
 // GetQueueLength returns the number of waiting transactions.
@@ -122,13 +123,13 @@ func (s *Scheduler) admitOrEnqueue(tenant string, cost int) *waiter {
 	decay := getDecayFactor(now-slot.updateTime, loadTimeConstant)
 	*slot = load{value: slot.value*decay + float64(cost), updateTime: now}
 
-	if s.isWindowOpen() || slot.value <= s.config.LightLoad && s.activeCount < s.config.LightWindow {
+	if s.isWindowOpen(slot.value) {
 		s.activeCount++
 		s.activeCost += cost
 		return nil
 	}
 	s.sequence++
-	queued := &waiter{load: slot.value, cost: cost, sequence: s.sequence, decision: make(chan error, 1)}
+	queued := &waiter{load: max(slot.value, s.config.LightLoad), cost: cost, sequence: s.sequence, decision: make(chan error, 1)}
 	s.queue.Set(queued)
 	if s.queue.Len() > s.config.QueueLength {
 		heaviest, _ := s.queue.PopMax()
