@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -23,8 +24,11 @@ const (
 var endSectionNumber = getSectionNumber("end")
 
 func appendElement(buffer []byte, number protowire.Number, message record.Message) []byte {
-	buffer = protowire.AppendTag(buffer, number, protowire.BytesType)
 	size := message.SizeVT()
+	if neededSize := protowire.SizeTag(number) + protowire.SizeBytes(size); neededSize > cap(buffer)-len(buffer) {
+		buffer = slices.Grow(buffer, max(neededSize, len(buffer))) // Growth by a quarter would allocate five times the final size.
+	}
+	buffer = protowire.AppendTag(buffer, number, protowire.BytesType)
 	return record.AppendSizedMessage(protowire.AppendVarint(buffer, uint64(size)), message, size)
 }
 
