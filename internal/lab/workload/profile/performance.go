@@ -185,6 +185,17 @@ func generateSilentFailure(g *generator) {
 	}
 }
 
+func generateSilentFailures(g *generator) {
+	const firstTime, duration, interval = 2000, 2500, 4900
+	g.addBackground()
+	outages := []outage{replicaPause, buildReplicaPartition(workload.ScopeAll, workload.DirectionBoth)}
+	selectors := []string{workload.ReplicaLeader, workload.ReplicaFollower}
+	for index, start := 0, milliseconds(firstTime); start+duration < g.Traffic.Duration; index, start = index+1, start+interval {
+		g.addReplicaOutage(selectors[index%2], start, start+duration, outages[index/2%2])
+	}
+	g.Criteria.MaxLatency = 450
+}
+
 // generateRollingRestart stops the leader first, so that its successor is stopped too.
 func generateRollingRestart(g *generator) {
 	g.addBackground()

@@ -67,6 +67,7 @@ func List() []Profile {
 		{"ordered-stream", "reference beside one tenant's 5,000 changes/s to a network of 15 ports", 20, 300, generateOrderedStream},
 		{"leader-failover", "the leader is killed three times at 1,500 changes/s", 30, 1500, generateLeaderFailover},
 		{"silent-failure", "a leader and a follower are paused and silently cut off at 1,500 changes/s", 30, 1500, generateSilentFailure},
+		{"silent-failures", "the faults of silent-failure, one every 4.9 s", 198, 1500, generateSilentFailures},
 		{"rolling-restart", "each replica in turn gets SIGTERM and restarts at 1,500 changes/s", 20, 1500, generateRollingRestart},
 		{"rejoin-some", "300 switches are cut off for 10 s and return at once", 25, 300, generateRejoinSome},
 		{"rejoin-all", "all switches are cut off for 10 s and return at once", 25, 300, generateRejoinAll},
