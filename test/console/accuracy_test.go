@@ -99,10 +99,10 @@ func TestOnlyTheLatestTraceIsShown(t *testing.T) {
 		const body = await response.json();
 		return { ok: response.ok, json: () => new Promise((resolve) => window.deliverResponse = () => resolve(body)) };
 	})(fetch)`)
-	f.clickElement("[type=submit]")
+	f.clickElement("main [type=submit]")
 	f.waitUntilTrue("'deliverResponse' in window")
 	f.setInput("[name=destination_port]", "22")
-	f.clickElement("[type=submit]")
+	f.clickElement("main [type=submit]")
 	f.waitForText("deny by default")
 	f.evaluate("deliverResponse()")
 	require.NotContains(t, f.getText(), ruleName)

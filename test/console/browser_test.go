@@ -29,6 +29,9 @@ func startBrowser(t testing.TB) *browser {
 	if err != nil {
 		t.Skip("skipping the console test: chromium is not on PATH")
 	}
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
 	ctx, cancelTimeout := context.WithTimeout(t.Context(), browserTimeout)
 	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(program), chromedp.DisableGPU, chromedp.IgnoreCertErrors,
@@ -109,7 +112,7 @@ func (b *browser) setInput(selector, value string) {
 func (b *browser) signIn(token string) {
 	b.t.Helper()
 	b.setInput("[name=token]", token)
-	b.clickElement("[type=submit]")
+	b.clickElement("#sign-in [type=submit]")
 }
 
 func (b *browser) loadURL(url string) {

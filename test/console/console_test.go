@@ -94,7 +94,7 @@ func TestOperatorConsole(t *testing.T) {
 	b.setInput("[name=token]", token)
 	b.evaluate("document.getElementById('alert').textContent = ''")
 	b.waitForText("The token could not be verified") // The retry must preserve the input.
-	b.clickElement("[type=submit]")
+	b.clickElement("main [type=submit]")
 	b.waitForText("auditor (read-only)", "Pending changes known to this replica")
 }
 
@@ -110,14 +110,14 @@ func TestConsoleShowsPublicAddresses(t *testing.T) {
 	require.NoError(t, err)
 	b.loadURL(fabric.GetURLs()[0])
 	b.signIn(fabric.Token)
-	b.clickElement("nav [href='#/hosts']")
+	b.clickElement("nav [href='#/outside']")
 	b.waitForText("Gateways", "203.0.113.0/24", "255")
 	b.evaluate("location.hash = '#/tenants/' + encodeURIComponent(%q)", tenantName)
 	b.waitForText("203.0.113.0:2048–3071", "network main", "61 free blocks")
 	b.clickElement("td [href$='port=client']")
 	b.setInput("[name=destination_ip]", "198.51.100.7")
 	b.setInput("[name=direction]", "inbound")
-	b.clickElement("[type=submit]")
+	b.clickElement("main [type=submit]")
 	b.waitForText("198.51.100.7 to "+tenantName+"/client", "Gateway for 203.0.113.0", "ingress_denied")
 }
 
@@ -140,7 +140,7 @@ func TestConsoleShowsRoutesAndVirtualIPs(t *testing.T) {
 	b.waitForText("192.168.0.0/16", "virtual IP pair", "Virtual IPs", "icmp type 0")
 	b.clickElement("td [href$='port=client']")
 	b.setInput("[name=destination_ip]", "192.168.0.1")
-	b.clickElement("[type=submit]")
+	b.clickElement("main [type=submit]")
 	b.waitForText("(route office)")
 }
 
@@ -153,7 +153,7 @@ func TestTenantConsole(t *testing.T) {
 	b.loadURL(fabric.GetURLs()[0])
 	b.signIn(token)
 	b.waitForText(tenantName, ruleName)
-	b.waitForElementCount("nav a", 2)
+	b.waitForElementCount("nav a", 4)
 	require.NotContains(t, b.getText(), "host-")
 	checkTraceForm(b)
 	require.NotContains(t, b.getText(), "host-")
@@ -177,8 +177,8 @@ func checkTraceForm(b *browser) {
 	} {
 		b.setInput("[name=destination_port]", packet.destinationPort)
 		testutil.WaitUntil(b.t, "the desired state and both switches agree", func() bool {
-			b.clickElement("[type=submit]")
-			b.waitForElementCount("#trace-result > *", 1)
+			b.clickElement("main [type=submit]")
+			b.waitForElementCount("#trace-result > section", 1)
 			return b.evaluate("document.querySelectorAll('#trace-result .%s').length", packet.verdictClass) == "3"
 		})
 		b.waitForText(packet.expectedText)
@@ -214,6 +214,6 @@ func TestConsoleShowsEveryHostAndTenantOfALargeCluster(t *testing.T) {
 	b.clickElement("a[href*='after=tenant-4997']")
 	b.waitForText("Tenants of this page (102)", "tenant-4998")
 	b.setInput("[name=name]", "tenant-5090")
-	b.clickElement("[type=submit]")
+	b.clickElement("main [type=submit]")
 	b.waitForText("Tenants of this page (10)", "tenant-5090")
 }

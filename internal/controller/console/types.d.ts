@@ -4,13 +4,13 @@ interface Identity { name: string; role: string; tenant?: string }
 
 interface ClusterStatus {
   blocked_tunnel_count?: number; blocked_tunnels?: { host: string; peer: string }[];
-  replica: string; quorum: boolean; leader: string; version: number; replicas: ReplicaStatus[];
+  replica: string; quorum: boolean; leader: string; version: number; feature_level: number; replicas: ReplicaStatus[];
   host_count: number; connected_host_count: number; pending_host_count: number;
   tenant_count: number; network_count: number; port_count: number; rule_count: number; restore_held?: boolean;
 }
 
 interface ReplicaStatus {
-  name: string; api_address: string; role: string; detail?: string;
+  name: string; api_address: string; role: string; detail?: string; relay?: boolean;
   version?: number; switch_count: number; software_version?: string;
 }
 
@@ -24,17 +24,19 @@ interface HostStatus {
   name: string; rack?: string; tunnel_address: string; fenced: boolean; port_count: number;
   connected: boolean; applied_version: number | null; pending_version?: number; pending_ms?: number;
   reason?: string; detail?: string; replica?: string; software_version?: string; gateway?: boolean;
+  draining?: boolean; unreachable_peers?: string[];
 }
 
 interface HostCounters { counters: Record<string, number>; drops: Record<string, number> }
 
-interface Tenant { name: string; network_count: number; port_count: number; rule_count: number; version: number }
+interface Tenant { name: string; network_count: number; port_count: number; rule_count: number; version: number; quota: object; suspended?: boolean }
 
-interface Network { name: string; cidr: string; id: number }
+interface Network { name: string; cidr: string; id: number; version: number }
 
 interface Port {
   name: string; network: string; host?: string; migration_host?: string;
   mac: string; ip: string; additional_ips?: string[]; groups?: string[]; disabled?: boolean;
+  id: number; version: number; suspended?: boolean; tenant_suspended?: boolean;
   outside?: { status: string; address?: string; first_port?: number; last_port?: number };
 }
 
@@ -73,6 +75,33 @@ interface TraceResult {
 
 interface TraceRule { action: string; rule?: string; priority?: number; hidden?: boolean }
 
+interface PortStatus {
+  has_device: boolean | null; has_guest: boolean | null; sent_bytes: number; received_bytes: number;
+  drops: Record<string, number>; problems: { reason: string; detail: string }[]; unlogged_packet_count?: number;
+}
+
+interface RuleHits { rule?: string; packet_count: number; byte_count: number; last_hit_time?: string }
+
+interface NetworkRuleHits { items: RuleHits[]; default_denials: RuleHits; complete: boolean; unanswered_hosts?: string[]; time: string }
+
+interface UsageBytes { internal_sent_bytes: number; outside_sent_bytes: number; outside_received_bytes: number }
+
+interface Usage extends UsageBytes { id: number; name?: string; collection_interval_ms?: number }
+
+interface UsageSample extends UsageBytes { start_time: string }
+
+interface SearchResults { items: { kind: string; tenant?: string; name: string; match: string }[]; truncated?: boolean }
+
+interface HistoryEntry {
+  version: number; time: string; actor: string; operation_count: number; operations: { type: string; tenant?: string; name?: string }[];
+}
+
+interface Version extends HistoryEntry { changes: ResourceChange[] }
+
+interface ResourceChange { kind: string; tenant?: string; name: string; before: Record<string, unknown> | null; after: Record<string, unknown> | null }
+
+interface Enforcement { enforced: boolean; pending: { host: string; reason: string }[] }
+
 // The console's own types.
 
 type Content = Node | string;
@@ -82,9 +111,28 @@ type Severity = "ok" | "info" | "warning" | "error" | "neutral";
 /** Maps each column's heading to the function that returns its cell. */
 type Columns<Row> = Record<string, (row: Row) => Content>;
 
-interface PageRequest { identity: Identity; name: string; query: URLSearchParams; view: ViewState }
+interface UsageSeries { field: keyof UsageBytes; label: string; severity: Severity }
+
+type RuleContext = Pick<Policy, "networks" | "peerings" | "rules">;
+
+/** name and partName are the second and the fourth component of the page's address. */
+interface PageRequest { identity: Identity; name: string; partName: string; query: URLSearchParams; view: ViewState }
+
+interface TableState { rowCount: number; filterText: string; redraw(): void }
 
 /** What a page keeps across its refreshes. */
-interface ViewState { tables: Record<string, { rowCount: number; filterText: string }>; counters?: HostCounters | string }
+interface ViewState {
+  tables: Record<string, TableState>;
+  parts: Record<string, { isRunning: boolean; requestTime: number; answer?: { result: unknown } | { error: unknown } }>;
+  /** Renders the page again from its last answers. */
+  redraw(): void;
+  /** Loads the page again at once. */
+  refresh(): void;
+}
 
-interface ConsolePage { render(request: PageRequest): Promise<Content[]>; isStatic?: boolean }
+/** Returns new nodes at each call. */
+type PageRenderer = () => Content[];
+
+type PageLoader = (request: PageRequest) => Promise<PageRenderer>;
+
+type PartRenderer<Result> = (render: (result: Result) => Content) => Content;

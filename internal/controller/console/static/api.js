@@ -1,6 +1,7 @@
-// Calls to the HTTPS API. The token is kept in session storage, which ends with the browser tab.
+// Calls to the HTTPS API.
 
-const TOKEN_KEY = "fabric-token";
+import { getToken } from "./session.js";
+
 const TIMEOUT_MS = 15000;
 
 /** An error response of the API. */
@@ -12,13 +13,15 @@ export class ApiError extends Error {
   }
 }
 
-export function getToken() {
-  return sessionStorage.getItem(TOKEN_KEY) ?? "";
-}
-
-/** @param {string} token An empty token signs out. */
-export function setToken(token) {
-  sessionStorage.setItem(TOKEN_KEY, token);
+/**
+ * Replaces the browser's text for a request without an answer.
+ * @param {unknown} error
+ * @returns {never}
+ */
+function explainFailure(error) {
+  const isTimeout = error instanceof DOMException && error.name === "TimeoutError";
+  throw new Error(`The replica at ${location.host} ${isTimeout ? `did not answer within ${TIMEOUT_MS / 1000} s` : "cannot be reached"}. `
+    + "The console keeps trying, or open that of another replica.");
 }
 
 /**
@@ -35,8 +38,13 @@ export async function callApi(path, body, query) {
     headers: { Authorization: `Bearer ${getToken()}` },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(TIMEOUT_MS),
+  }).catch(explainFailure);
+  const result = await response.json().catch((error) => {
+    if (error instanceof SyntaxError) {
+      throw new Error(`${location.host} answered with status ${response.status} and no JSON. A proxy may not reach the replica.`);
+    }
+    return explainFailure(error);
   });
-  const result = await response.json();
   if (!response.ok) {
     throw new ApiError(result);
   }
@@ -58,14 +66,15 @@ export function listPage(path, query) {
  * Returns all pages of a list.
  * @template Item
  * @param {string[]} path
+ * @param {Record<string, string>} [query]
  * @returns {Promise<Item[]>}
  */
-export async function listItems(path) {
+export async function listItems(path, query) {
   /** @type {{items: Item[], next?: string}} */
-  let page = await listPage(path);
+  let page = await listPage(path, query);
   let { items } = page;
   while (page.next) {
-    page = await listPage(path, { after: page.next });
+    page = await listPage(path, { ...query, after: page.next });
     items = items.concat(page.items);
   }
   return items;

@@ -1,7 +1,7 @@
-// The chart of enforcement latency over time, with a logarithmic latency axis.
+// The charts of enforcement latency, with a logarithmic axis, and of usage.
 
 import { createElement, createLegend, createNote, fillElement } from "./dom.js";
-import { formatDuration } from "./format.js";
+import { formatBytes, formatDateTime, formatDuration, formatTime } from "./format.js";
 
 const WIDTH = 1200;
 const HEIGHT = 230;
@@ -27,6 +27,27 @@ function createShape(tag, attributes, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
+/** @param {string} label */
+function createChart(label) {
+  return createShape("svg", { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": label });
+}
+
+/**
+ * @param {number} y
+ * @param {string} label
+ */
+function createGridLine(y, label) {
+  return [createShape("line", { x1: PLOT.left, x2: PLOT.right, y1: y, y2: y }), createShape("text", { x: PLOT.left - 8, y: y + 4, "text-anchor": "end" }, label)];
+}
+
+/**
+ * @param {number} x
+ * @param {string} label
+ */
+function createTimeLabel(x, label) {
+  return createShape("text", { x, y: HEIGHT - 6, "text-anchor": "middle" }, label);
+}
+
 /** @param {number} milliseconds */
 function getExponent(milliseconds) {
   return Math.log10(Math.max(milliseconds, MIN_LATENCY_MS));
@@ -47,16 +68,13 @@ export function createLatencyChart(samples) {
   /** @param {number} exponent */
   const getY = (exponent) => PLOT.bottom - (PLOT.bottom - PLOT.top) * (exponent - minExponent) / (maxExponent - minExponent);
 
-  const chart = createShape("svg", { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Enforcement latency over time" });
+  const chart = createChart("Enforcement latency over time");
   for (let exponent = minExponent; exponent <= maxExponent; exponent++) {
-    const y = getY(exponent);
-    chart.append(
-      createShape("line", { x1: PLOT.left, x2: PLOT.right, y1: y, y2: y }),
-      createShape("text", { x: PLOT.left - 8, y: y + 4, "text-anchor": "end" }, formatDuration(10 ** exponent)));
+    chart.append(...createGridLine(getY(exponent), formatDuration(10 ** exponent)));
   }
   for (let index = 0; index <= TIME_TICK_COUNT; index++) {
     const time = startTime + (endTime - startTime) * index / TIME_TICK_COUNT;
-    chart.append(createShape("text", { x: getX(time), y: HEIGHT - 6, "text-anchor": "middle" }, new Date(time).toLocaleTimeString("en-GB")));
+    chart.append(createTimeLabel(getX(time), formatTime(new Date(time))));
   }
   for (const { field, severity } of SERIES) {
     const commands = samples.map((sample, index) => {
@@ -66,4 +84,40 @@ export function createLatencyChart(samples) {
     chart.append(createShape("path", { class: severity, d: commands.join("") }));
   }
   return createElement("div", {}, createLegend(SERIES.map(({ label, severity }) => [severity, label])), chart);
+}
+
+/**
+ * Stacks the series of each interval in one bar.
+ * @param {UsageSample[]} samples Consecutive intervals, the oldest first.
+ * @param {UsageSeries[]} series
+ */
+export function createUsageChart(samples, series) {
+  const maxTotal = Math.max(...samples.map((sample) => series.reduce((total, { field }) => total + sample[field], 0)));
+  if (maxTotal <= 0) {
+    return createNote("No traffic was collected in this range.");
+  }
+  const magnitude = 10 ** Math.floor(Math.log10(maxTotal));
+  const gridStep = magnitude * ([0.5, 1].find((factor) => maxTotal <= 5 * factor * magnitude * factor) ?? 2);
+  const axisEnd = gridStep * Math.ceil(maxTotal / gridStep);
+  /** @param {number} byteCount */
+  const getY = (byteCount) => PLOT.bottom - (PLOT.bottom - PLOT.top) * byteCount / axisEnd;
+  const chart = createChart("Bytes by interval");
+  for (let byteCount = 0; byteCount <= axisEnd; byteCount += gridStep) {
+    chart.append(...createGridLine(getY(byteCount), formatBytes(byteCount)));
+  }
+  const width = (PLOT.right - PLOT.left) / samples.length;
+  samples.forEach((sample, index) => {
+    const [x, time] = [PLOT.left + index * width, formatDateTime(sample.start_time).slice(0, -":00".length)];
+    if ((samples.length - 1 - index) % Math.ceil(samples.length / TIME_TICK_COUNT) === 2) {
+      chart.append(createTimeLabel(x + width / 2, time));
+    }
+    let total = 0;
+    for (const { field, label, severity } of series.filter(({ field }) => sample[field] > 0)) {
+      const bottom = getY(total);
+      total += sample[field];
+      chart.append(createShape("rect", { class: severity, x: x + 1, width: width - 2, y: getY(total), height: bottom - getY(total) },
+        createShape("title", {}, `${time}: ${label} ${formatBytes(sample[field])}`)));
+    }
+  });
+  return createElement("div", {}, createLegend(series.map(({ label, severity }) => [severity, label])), chart);
 }

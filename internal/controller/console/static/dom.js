@@ -25,13 +25,49 @@ export function createElement(tag, attributes = {}, ...children) {
 }
 
 /**
- * Links to the page of a host or a tenant.
+ * Returns the address of a page. It omits the empty parameters.
+ * @param {string[]} path
+ * @param {Record<string, string | undefined>} parameters
+ */
+export function getAddress(path, parameters = {}) {
+  const query = String(new URLSearchParams(Object.entries(parameters).flatMap(([name, value]) => value ? [[name, value]] : [])));
+  return `#/${path.map(encodeURIComponent).join("/")}${query && `?${query}`}`;
+}
+
+/**
+ * Links to the page of a host or a tenant, or to one of its parts.
  * @param {"hosts" | "tenants"} collection
  * @param {string} name
- * @param {string} text
+ * @param {string[]} part
  */
-export function createLink(collection, name, text = name) {
-  return createElement("a", { href: `#/${collection}/${encodeURIComponent(name)}` }, text);
+export function createLink(collection, name, ...part) {
+  return createElement("a", { href: getAddress([collection, name, ...part]) }, name);
+}
+
+/**
+ * Links to the page that shows a resource of any kind.
+ * @param {{kind: string, tenant?: string, name: string}} resource
+ * @returns {Content}
+ */
+export function createResourceLink({ kind, tenant, name }) {
+  /** @type {Record<string, string[] | undefined>} */
+  const paths = tenant && kind !== "tenant"
+    ? { port: ["tenants", tenant, "ports", name], network: ["tenants", tenant, "networks", name] }
+    : { tenant: ["tenants", name], host: ["hosts", name], address_pool: ["outside"] };
+  const path = paths[kind] ?? (tenant && kind !== "token" && ["tenants", tenant]);
+  return path ? createElement("a", { href: getAddress(path) }, name) : name;
+}
+
+/**
+ * Creates the heading of a tenant's pages, with links to the others.
+ * @param {string} tenant
+ * @param {"policy" | "usage"} selected
+ * @param {Content[]} badges
+ */
+export function createTenantHeading(tenant, selected, ...badges) {
+  const addresses = { policy: getAddress(["tenants", tenant]), usage: getAddress(["tenants", tenant, "usage"]), history: getAddress(["history"], { tenant }) };
+  return createElement("h1", {}, tenant, ...badges, createElement("span", { class: "tabs" },
+    ...Object.entries(addresses).map(([name, href]) => createElement("a", { href, "aria-current": String(name === selected) }, name))));
 }
 
 /**
@@ -52,7 +88,7 @@ export function createNote(text) {
  * @param {Content[]} children
  */
 export function createSection(title, ...children) {
-  return createElement("section", {}, createElement("h2", {}, title), ...children);
+  return createElement("section", { "data-key": title.replace(/[\d,]/g, "") }, createElement("h2", {}, title), ...children);
 }
 
 /** @param {[label: string, value: Content, note: string][]} statistics */
@@ -80,10 +116,11 @@ export function createField(label, control) {
  * @param {(values: Record<string, string>) => void} handleSubmit Receives the trimmed values by field name.
  */
 export function createForm(submitLabel, fields, handleSubmit) {
-  const form = createElement("form", {}, ...fields, createElement("button", { type: "submit" }, submitLabel));
-  form.addEventListener("submit", (event) => {
+  const form = createElement("form", { autocomplete: "off" }, ...fields, createElement("button", { type: "submit" }, submitLabel));
+  form.onsubmit = (event) => {
     event.preventDefault();
-    handleSubmit(Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()])));
-  });
+    const values = new FormData(/** @type {HTMLFormElement} */ (event.target));
+    handleSubmit(Object.fromEntries([...values].map(([name, value]) => [name, String(value).trim()])));
+  };
   return form;
 }

@@ -1,5 +1,7 @@
 const countFormat = new Intl.NumberFormat("en");
-const durationFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const roundedFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+/** This locale has the order of ISO 8601. */
+const dateTimeFormat = new Intl.DateTimeFormat("sv-SE", { dateStyle: "short", timeStyle: "medium" });
 const nameCollator = new Intl.Collator("en", { numeric: true });
 
 /**
@@ -23,10 +25,27 @@ export function formatNumber(value) {
 
 /** @param {number} milliseconds */
 export function formatDuration(milliseconds) {
-  return milliseconds < 1000 ? `${durationFormat.format(milliseconds)} ms` : `${durationFormat.format(milliseconds / 1000)} s`;
+  return milliseconds < 1000 ? `${roundedFormat.format(milliseconds)} ms` : `${roundedFormat.format(milliseconds / 1000)} s`;
 }
 
 /** @param {unknown} error */
 export function formatError(error) {
   return error instanceof Error ? error.message : String(error);
+}
+
+/** @param {number} byteCount */
+export function formatBytes(byteCount) {
+  const units = ["B", "kB", "MB", "GB", "TB", "PB"];
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(byteCount, 1) / 0.9995) / 3), units.length - 1);
+  return `${roundedFormat.format(byteCount / 1000 ** exponent)} ${units[exponent]}`;
+}
+
+/** @param {Date} time */
+export function formatTime(time) {
+  return time.toLocaleTimeString("en-GB");
+}
+
+/** @param {string} [text] A time of the API. It is shown in the browser's time zone. */
+export function formatDateTime(text) {
+  return text ? dateTimeFormat.format(new Date(text)) : "";
 }

@@ -1,12 +1,12 @@
 // The pages of all hosts by rack, and of one host.
 
 import { callApi, listItems } from "./api.js";
-import { createBadge, createElement, createLegend, createLink, createNote, createSection, createStatistics, fillElement } from "./dom.js";
-import { compareNames, formatAddresses, formatDuration, formatError, formatNumber } from "./format.js";
-import { createGatewaySections } from "./outside.js";
+import { createBadge, createElement, createLegend, createLink, createNote, createResourceLink, createSection, createStatistics, getAddress } from "./dom.js";
+import { createFieldList } from "./fields.js";
+import { compareNames, formatAddresses, formatDuration, formatNumber } from "./format.js";
+import { loadPart } from "./pending.js";
 import { createFilteredSection, createTable, getTableState } from "./table.js";
 
-const COUNTER_TIMEOUT_MS = 300;
 /** Beyond this many hosts, a square stands for a rack. */
 const MAX_HOST_SQUARES = 5000;
 const SLOW_LAG_MS = 100;
@@ -49,11 +49,16 @@ function getHostSeverity(host) {
 
 /** @param {HostStatus} host */
 function describeHost(host) {
-  const prefix = host.fenced ? "fenced, " : "";
+  const prefix = (host.fenced ? "fenced, " : "") + (host.draining ? "draining, " : "");
   if (host.pending_version) {
     return `${prefix}${host.reason}, pending for ${formatDuration(host.pending_ms ?? 0)}`;
   }
   return prefix + (host.connected ? "current" : "disconnected");
+}
+
+/** @param {HostStatus} host */
+export function createHostBadge(host) {
+  return createBadge(getHostSeverity(host), describeHost(host));
 }
 
 /** @param {Port} port */
@@ -65,32 +70,28 @@ export function createHostLinks(port) {
   return createElement("span", {}, createLink("hosts", port.host), ...migrationTarget);
 }
 
-/** @param {PageRequest} request */
-export async function renderHosts({ query, view }) {
+/** @type {PageLoader} */
+export async function loadHosts({ query, view }) {
   /** @type {HostStatus[]} */
   const allHosts = await listItems(["hosts"]);
   const rack = query.get("rack");
   const hosts = rack === null ? allHosts : allHosts.filter((host) => getRackName(host) === rack);
-  const lagging = hosts.filter((host) => host.fenced || !host.connected || (host.pending_ms ?? 0) > SLOW_LAG_MS)
+  const lagging = hosts.filter((host) => host.fenced || host.draining || !host.connected || (host.pending_ms ?? 0) > SLOW_LAG_MS)
     .sort((a, b) => (b.pending_ms ?? 0) - (a.pending_ms ?? 0));
-  return [
+  return () => [
     createElement("h1", {}, rack === null ? "Hosts" : `Hosts of ${rack}`),
     createSection(`${formatNumber(hosts.length)} hosts by rack`,
       createLegend(HOST_STATES.map(([severity, label]) =>
         [severity, `${formatNumber(hosts.filter((host) => getHostSeverity(host) === severity).length)} ${label}`])),
       hosts.length > MAX_HOST_SQUARES && rack === null ? createRackSummary(hosts) : createRacks(hosts)),
-    createSection("Lagging, disconnected or fenced", createTable(lagging, {
+    createSection("Lagging, disconnected, fenced or draining", createTable(lagging, {
       Host: (host) => createLink("hosts", host.name),
       Rack: (host) => host.rack ?? "",
-      State: (host) => createBadge(getHostSeverity(host), describeHost(host)),
+      State: createHostBadge,
       "Applied version": (host) => formatNumber(host.applied_version),
       "Oldest pending version": (host) => host.pending_version ? formatNumber(host.pending_version) : "",
       Ports: (host) => formatNumber(host.port_count),
     }, "None.", getTableState(view, "Lagging"))),
-    await createGatewaySections(hosts.filter((host) => host.gateway), {
-      Host: (host) => createLink("hosts", host.name),
-      State: (host) => createBadge(getHostSeverity(host), describeHost(host)),
-    }),
   ];
 }
 
@@ -128,56 +129,42 @@ function createRacks(hosts) {
     const grid = gridByRack.get(rack) ?? createElement("div");
     gridByRack.set(rack, grid);
     const attributes = { class: `host ${getHostSeverity(host)}`, title: `${host.name}: ${describeHost(host)}` };
-    grid.append(fillElement(createLink("hosts", host.name, ""), attributes, []));
+    grid.append(createElement("a", { href: getAddress(["hosts", host.name]), ...attributes }));
   }
   const racks = [...gridByRack].sort(([a], [b]) => compareNames(a, b));
   return createElement("div", { class: "racks" }, ...racks.map(([rack, grid]) =>
     createElement("div", { class: "rack" }, createElement("h3", {}, rack), grid)));
 }
 
-/** @param {PageRequest} request */
-export async function renderHost({ name, view }) {
-  /** @type {HostStatus} */
-  const host = await callApi(["hosts", name]);
+/** @type {PageLoader} */
+export async function loadHost({ name, view }) {
+  /** @type {[HostStatus, PartRenderer<HostCounters>]} */
+  const [host, renderCounters] = await Promise.all([callApi(["hosts", name]), loadPart(view, "counters", () => callApi(["hosts", name, "counters"]))]);
   /** @type {HostPort[]} */
   const ports = host.reason === "unregistered" ? [] : await listItems(["hosts", name, "ports"]);
-  return [
-    createElement("h1", {}, name, createBadge(getHostSeverity(host), describeHost(host)), host.fenced ? createBadge("error", "fenced") : ""),
+  return () => [
+    createElement("h1", {}, name, createHostBadge(host), host.gateway ? createBadge("info", "gateway") : "",
+      host.unreachable_peers ? createBadge("error", `no tunnel to ${host.unreachable_peers.join(", ")}`) : ""),
     createStatistics([
       ["Applied version", formatNumber(host.applied_version), host.detail ?? ""],
       ["Replica", host.replica ?? "none", host.software_version ? `switch build ${host.software_version}` : ""],
       ["Tunnel address", host.tunnel_address, host.rack ?? ""],
     ]),
-    await createCounterSections(view, name),
     createFilteredSection(view, "Ports", ports, {
+      Name: (port) => createResourceLink({ kind: "port", tenant: port.tenant, name: port.name }),
       Tenant: (port) => createLink("tenants", port.tenant),
-      Name: (port) => port.name,
       Network: (port) => port.network,
       IP: formatAddresses,
       Host: createHostLinks,
     }),
+    createElement("div", { class: "columns" },
+      createSection("Counters", renderCounters(({ counters }) => createCounterTable(counters))),
+      createSection("Drops", renderCounters(({ drops }) => createCounterTable(drops)))),
+    createSection("Fields", createFieldList(host)),
   ];
 }
 
-/**
- * Shows the switch's latest answer. A late one appears with the next refresh, so that a silent switch does not delay the page.
- * @param {ViewState} view
- * @param {string} hostName
- */
-async function createCounterSections(view, hostName) {
-  /** @type {Promise<HostCounters>} */
-  const response = callApi(["hosts", hostName, "counters"]);
-  await Promise.race([
-    response.catch(formatError).then((result) => view.counters = result),
-    new Promise((resolve) => setTimeout(resolve, COUNTER_TIMEOUT_MS)),
-  ]);
-  const result = view.counters ?? "The switch has not answered yet.";
-  if (typeof result === "string") {
-    return createSection("Counters", createNote(result));
-  }
-  /** @param {Record<string, number>} values */
-  const createCounterTable = (values) =>
-    createTable(Object.keys(values).sort(), { Name: (name) => name, Count: (name) => formatNumber(values[name]) });
-  return createElement("div", { class: "columns" },
-    createSection("Counters", createCounterTable(result.counters)), createSection("Drops", createCounterTable(result.drops)));
+/** @param {Record<string, number>} values */
+function createCounterTable(values) {
+  return createTable(Object.keys(values).sort(), { Name: (name) => name, Count: (name) => formatNumber(values[name]) });
 }

@@ -1,68 +1,103 @@
-// Sign-in, navigation and periodic refresh. A page's address is #/COLLECTION/NAME?QUERY.
+// Sign-in, navigation and periodic refresh. A page's address is #/COLLECTION/NAME/PART/NAME?QUERY.
 
-import { ApiError, callApi, getToken, setToken } from "./api.js";
-import { createElement, createField, createForm, createNote, createSection } from "./dom.js";
-import { formatError } from "./format.js";
-import { renderHost, renderHosts } from "./hosts.js";
-import { renderOverview } from "./overview.js";
-import { renderTenant, renderTenants } from "./tenants.js";
-import { renderTrace } from "./trace.js";
+import { ApiError, callApi } from "./api.js";
+import { createElement, createField, createForm, createNote, createSection, getAddress } from "./dom.js";
+import { formatError, formatTime } from "./format.js";
+import { loadHistory, loadVersion } from "./history.js";
+import { loadHost, loadHosts } from "./hosts.js";
+import { loadOutside } from "./outside.js";
+import { loadOverview } from "./overview.js";
+import { patchChildren } from "./patch.js";
+import { loadPolicy } from "./policy.js";
+import { loadPort } from "./ports.js";
+import { loadNetwork } from "./rules.js";
+import { loadSearch } from "./search.js";
+import { claimHistoryEntry, eraseForeignHistoryEntry, getToken, setToken } from "./session.js";
+import { loadTenants } from "./tenants.js";
+import { loadTrace } from "./trace.js";
+import { loadAllUsage, loadTenantUsage } from "./usage.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 /** Content that no refresh has confirmed for this long is marked as outdated. */
 const MAX_CONTENT_AGE_MS = 5000;
 
-/** @type {Map<string, ConsolePage>} */
+/** @type {Map<string, PageLoader>} */
 const PAGES = new Map([
-  ["overview", { render: renderOverview }],
-  ["hosts", { render: renderHosts }],
-  ["hosts/NAME", { render: renderHost }],
-  ["tenants", { render: renderTenants }],
-  ["tenants/NAME", { render: renderTenant }],
-  ["policy", { render: (request) => renderTenant({ ...request, name: request.identity.tenant ?? "" }) }],
-  ["trace", { render: renderTrace, isStatic: true }],
+  ["overview", loadOverview],
+  ["hosts", loadHosts],
+  ["hosts/NAME", loadHost],
+  ["tenants", loadTenants],
+  ["tenants/NAME", loadPolicy],
+  ["tenants/NAME/networks/NAME", loadNetwork],
+  ["tenants/NAME/ports/NAME", loadPort],
+  ["tenants/NAME/usage", loadTenantUsage],
+  ["policy", (request) => loadPolicy({ ...request, name: request.identity.tenant ?? "" })],
+  ["outside", loadOutside],
+  ["usage", (request) => request.identity.tenant ? loadTenantUsage({ ...request, name: request.identity.tenant }) : loadAllUsage(request)],
+  ["history", loadHistory],
+  ["history/NAME", loadVersion],
+  ["search", loadSearch],
+  ["trace", loadTrace],
 ]);
 
-const [navigation, session, alert, main] =
-  ["navigation", "session", "alert", "page"].map((id) => /** @type {HTMLElement} */ (document.getElementById(id)));
+const [navigation, search, session, alert, main] =
+  ["navigation", "search", "session", "alert", "page"].map((id) => /** @type {HTMLElement} */ (document.getElementById(id)));
 
 /** Identifies the latest call of showPage. The results of earlier calls are discarded. */
 let latestRenderId = 0;
 let refreshTimer = 0;
 let expiryTimer = 0;
 /**
- * When the replica last confirmed the content of main. It is undefined if main has no content of the current address.
+ * When the content of main was requested. It is undefined if main has no content of the current address.
  * @type {Date | undefined}
  */
-let confirmationTime;
-/** The token is from the sign-in form and has not been accepted yet. */
-let isTokenUnconfirmed = false;
+let contentTime;
+/**
+ * The view of the current address, and the function that returns its content from the last answers.
+ * @type {{view?: ViewState, render?: PageRenderer}}
+ */
+let current = {};
 
 /** @param {string} token */
 function changeToken(token) {
   setToken(token);
-  isTokenUnconfirmed = true;
+  for (const element of [navigation, search, session]) {
+    element.replaceChildren();
+  }
   openPage();
 }
 
 function openPage() {
+  eraseForeignHistoryEntry();
   clearTimeout(expiryTimer);
-  confirmationTime = undefined;
-  main.replaceChildren();
-  showPage({ tables: {} });
+  contentTime = undefined;
+  alert.textContent = "";
+  main.classList.remove("outdated");
+  main.replaceChildren(createElement("p", { role: "status", class: "note" }, "Loading…"));
+  /** @type {ViewState} */
+  const view = {
+    tables: {},
+    parts: {},
+    redraw: () => current.view === view && current.render && patchChildren(main, current.render()),
+    refresh: () => showPage(view),
+  };
+  current = { view };
+  showPage(view);
 }
 
 /** @param {string} errorMessage */
 function showSignIn(errorMessage) {
-  const input = createElement("input", { name: "token", type: "password", required: "", pattern: "[ -~]+", autocomplete: "off" });
+  const input = createElement("input", { name: "token", type: "password", required: "", pattern: "[ -~]+" });
   const section = createSection("Sign in",
     createForm("Sign in", [createField("API token", input)], (values) => changeToken(values.token)),
     createNote("Use an administrator, read-only or tenant token. It stays in this browser tab."));
   section.id = "sign-in";
-  navigation.replaceChildren();
-  session.replaceChildren();
+  for (const element of [navigation, search, session]) {
+    element.replaceChildren();
+  }
   alert.textContent = errorMessage;
   clearTimeout(expiryTimer);
+  current.render = undefined;
   main.classList.remove("outdated");
   main.replaceChildren(section);
   input.focus();
@@ -74,37 +109,21 @@ function showSignIn(errorMessage) {
  * @param {string} requestedCollection
  */
 function showHeader(identity, requestedCollection) {
-  const collections = identity.tenant ? ["policy", "trace"] : ["overview", "hosts", "tenants", "trace"];
+  const collections = [...identity.tenant ? ["policy"] : ["overview", "hosts", "tenants", "outside"], "usage", "history", "trace"];
   const selected = requestedCollection || collections[0];
-  navigation.replaceChildren(...collections.map((collection) =>
+  patchChildren(navigation, collections.map((collection) =>
     createElement("a", { href: `#/${collection}`, "aria-current": collection === selected ? "page" : "false" }, collection)));
+  const input = createElement("input", { name: "query", required: "", "aria-label": "Search", placeholder: "Name, IP, MAC, device or label" });
+  patchChildren(search, [createForm("Search", [input], (values) => location.hash = getAddress(["search"], values))]);
   const signOutButton = createElement("button", {}, "Sign out");
-  signOutButton.addEventListener("click", () => {
-    history.replaceState(null, "", "#/");
-    changeToken("");
-  });
-  session.replaceChildren(`${identity.name} (${identity.role})`, signOutButton);
+  signOutButton.onclick = () => changeToken("");
+  patchChildren(session, [`${identity.name} (${identity.role})`, signOutButton]);
   return selected;
 }
 
-/**
- * Replaces the content of main, and keeps the focus, the caret and the scroll positions of its tables.
- * @param {Content[]} content
- */
-function replaceContent(content) {
-  const focused = document.activeElement;
-  const scrollPositions = [...main.querySelectorAll(".table")].map((table) => ({ left: table.scrollLeft, top: table.scrollTop }));
-  main.replaceChildren(...content);
-  main.querySelectorAll(".table").forEach((table, index) => table.scrollTo(scrollPositions[index]));
-  if (focused instanceof HTMLInputElement) {
-    const input = [...main.querySelectorAll("input")].find((candidate) => candidate.ariaLabel === focused.ariaLabel);
-    input?.focus({ preventScroll: true });
-    input?.setSelectionRange(focused.selectionStart, focused.selectionEnd);
-  }
-}
-
-function markCurrent() {
-  confirmationTime = new Date();
+/** @param {Date} requestTime */
+function markCurrent(requestTime) {
+  contentTime = requestTime;
   alert.textContent = "";
   main.classList.remove("outdated");
   clearTimeout(expiryTimer);
@@ -115,14 +134,10 @@ function markCurrent() {
 function markOutdated(cause) {
   clearTimeout(expiryTimer);
   main.classList.add("outdated");
-  const time = confirmationTime?.toLocaleTimeString("en-GB");
-  alert.textContent = time ? `This page is from ${time} and may be outdated. ${cause}` : cause;
-}
-
-/** Reports whether the user has selected text in main, which a refresh would deselect. */
-function hasSelectedText() {
-  const selection = getSelection();
-  return selection !== null && !selection.isCollapsed && main.contains(selection.anchorNode);
+  alert.textContent = contentTime ? `This page is from ${formatTime(contentTime)} and may be outdated. ${cause}` : cause;
+  if (!contentTime) {
+    main.replaceChildren();
+  }
 }
 
 /** @param {ViewState} view */
@@ -134,26 +149,24 @@ async function showPage(view) {
     return;
   }
   try {
+    const requestTime = new Date();
     const [path, query] = location.hash.split("?");
-    const [, collection = "", name = ""] = path.split("/").map(decodeURIComponent);
+    const [, collection = "", name = "", part = "", partName = ""] = path.split("/").map(decodeURIComponent);
     /** @type {Identity} */
     const identity = await callApi(["identity"]);
     if (renderId !== latestRenderId) {
       return;
     }
-    isTokenUnconfirmed = false;
-    const page = PAGES.get(showHeader(identity, collection) + (name ? "/NAME" : ""));
-    if (!page) {
+    claimHistoryEntry();
+    const loadPage = PAGES.get([showHeader(identity, collection), name && "NAME", part, partName && "NAME"].filter(Boolean).join("/"));
+    if (!loadPage) {
       throw new Error(`There is no page ${path}.`);
     }
-    if (page.isStatic && confirmationTime) {
-      markCurrent();
-    } else if (!hasSelectedText()) {
-      const content = await page.render({ identity, name, query: new URLSearchParams(query), view });
-      if (renderId === latestRenderId) {
-        replaceContent(content);
-        markCurrent();
-      }
+    const render = await loadPage({ identity, name, partName, query: new URLSearchParams(query), view });
+    if (renderId === latestRenderId) {
+      current.render = render;
+      view.redraw();
+      markCurrent(requestTime);
     }
   } catch (error) {
     if (renderId === latestRenderId) {
@@ -170,11 +183,8 @@ async function showPage(view) {
 function showError(error) {
   const isSigningIn = !session.hasChildNodes();
   if (error instanceof ApiError && (error.status === 401 || error.status === 403 && isSigningIn)) {
-    if (!isTokenUnconfirmed) {
-      // The address holds names that the next user may not be allowed to read. A mistyped token keeps a shared link.
-      history.replaceState(null, "", "#/");
-    }
     setToken("");
+    eraseForeignHistoryEntry(); // A mistyped token has claimed none, and so keeps a shared link.
     showSignIn(formatError(error));
     return;
   }
@@ -191,5 +201,12 @@ function showError(error) {
   markOutdated(formatError(error));
 }
 
-addEventListener("hashchange", openPage);
+addEventListener("hashchange", () => {
+  if (getToken() && session.hasChildNodes() && !history.state) {
+    claimHistoryEntry(); // The user may leave before the page has loaded.
+  }
+  openPage();
+});
+// The browser may restore a whole page that an earlier user left.
+addEventListener("pageshow", (event) => event.persisted && location.reload());
 openPage();

@@ -1,8 +1,10 @@
-// The sections on public addresses: a tenant's public IPs, and the provider's gateways and pools.
+// A tenant's public IPs, and the page of the provider's gateways and pools.
 
 import { listItems } from "./api.js";
-import { createBadge, createElement, createSection } from "./dom.js";
+import { createBadge, createElement, createLink, createSection } from "./dom.js";
+import { getFieldColumns } from "./fields.js";
 import { formatNumber } from "./format.js";
+import { createHostBadge } from "./hosts.js";
 import { createFilteredSection, createTable } from "./table.js";
 
 /**
@@ -16,6 +18,7 @@ export function createPublicIPSection(view, publicIPs = []) {
     Pool: (publicIP) => publicIP.pool,
     Target: ({ target = {} }) => Object.entries(target).map(([kind, name]) => `${kind.replace("_", " ")} ${name}`).join() || "detached",
     State: createStateBadge,
+    ...getFieldColumns(publicIPs, ["name", "address", "pool", "target", "disabled", "shared_usage"]),
   });
 }
 
@@ -41,24 +44,25 @@ export function describeOutside({ outside }) {
   return outside.first_port ? `${outside.address}:${outside.first_port}–${outside.last_port}` : outside.address ?? "";
 }
 
-/**
- * Returns nothing in a cluster without gateways.
- * @param {HostStatus[]} gateways
- * @param {Columns<HostStatus>} gatewayColumns
- */
-export async function createGatewaySections(gateways, gatewayColumns) {
-  if (gateways.length === 0) {
-    return "";
-  }
-  /** @type {AddressPool[]} */
-  const pools = await listItems(["address-pools"]);
-  return createElement("div", { class: "columns" },
-    createSection("Gateways", createTable(gateways, gatewayColumns)),
+/** @type {PageLoader} */
+export async function loadOutside() {
+  /** @type {[HostStatus[], AddressPool[]]} */
+  const [hosts, pools] = await Promise.all([listItems(["hosts"]), listItems(["address-pools"])]);
+  const gateways = hosts.filter((host) => host.gateway);
+  return () => [
+    createElement("h1", {}, "Outside traffic"),
+    createSection("Gateways", createTable(gateways, {
+      Host: (host) => createLink("hosts", host.name),
+      Rack: (host) => host.rack ?? "",
+      State: createHostBadge,
+      "Tunnel address": (host) => host.tunnel_address,
+    }, "No host is a gateway, so no port reaches the outside.")),
     createSection("Address pools", createTable(pools, {
       Name: (pool) => pool.name,
       CIDR: (pool) => pool.cidr,
       Allocated: (pool) => formatNumber(pool.usage.allocated_count),
       Quarantined: (pool) => formatNumber(pool.usage.quarantined_count),
-      Free: (pool) => formatNumber(pool.usage.free_count),
-    })));
+      Free: (pool) => pool.usage.free_count ? formatNumber(pool.usage.free_count) : createBadge("error", "none"),
+    })),
+  ];
 }

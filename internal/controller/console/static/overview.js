@@ -3,7 +3,8 @@
 import { callApi, listItems } from "./api.js";
 import { createLatencyChart } from "./chart.js";
 import { createBadge, createElement, createLink, createNote, createSection, createStatistics } from "./dom.js";
-import { formatDuration, formatNumber } from "./format.js";
+import { formatDuration, formatNumber, formatTime } from "./format.js";
+import { createVersionLink } from "./history.js";
 import { getLagSeverity } from "./hosts.js";
 import { createTable } from "./table.js";
 
@@ -12,18 +13,21 @@ const MAX_PENDING_ROWS = 10;
 /** @type {Record<string, Severity | undefined>} */
 const SEVERITY_BY_ROLE = { leader: "info", follower: "ok", relay: "ok", unreachable: "error", storage_failed: "error" };
 
-export async function renderOverview() {
+/** @type {PageLoader} */
+export async function loadOverview() {
   /** @type {[ClusterStatus, PendingChangeList, LatencySample[]]} */
   const [status, pendingChanges, allSamples] = await Promise.all([callApi(["status"]), callApi(["pending"]), listItems(["latency"])]);
   const samples = allSamples.filter((sample) => sample.change_count > 0);
   const lastSample = samples.at(-1);
-  return [
+  const voters = status.replicas.filter((replica) => !replica.relay);
+  const relays = status.replicas.filter((replica) => replica.relay);
+  return () => [
     createElement("h1", {}, "Overview",
       status.quorum ? createBadge("ok", "quorum") : createBadge("error", "no quorum"),
       status.restore_held ? createBadge("warning", "restore not released") : ""),
     createStatistics([
-      ["Version", formatNumber(status.version), `on ${status.replica}`],
-      ["Median enforcement", lastSample ? formatDuration(lastSample.p50_ms) : "–", `${formatNumber(lastSample?.change_count ?? 0)} changes in the last sample`],
+      ["Version", formatNumber(status.version), `on ${status.replica}, feature level ${status.feature_level}`],
+      ["Median enforcement", lastSample ? formatDuration(lastSample.p50_ms) : "–", describeSample(lastSample)],
       ["Connected hosts", `${formatNumber(status.connected_host_count)} / ${formatNumber(status.host_count)}`, `${formatNumber(status.pending_host_count)} with a pending change`],
       ["Tenants", formatNumber(status.tenant_count), `${formatNumber(status.network_count)} networks`],
       ["Ports", formatNumber(status.port_count), `${formatNumber(status.rule_count)} rules`],
@@ -31,13 +35,26 @@ export async function renderOverview() {
     createSection("Enforcement latency", createLatencyChart(samples),
       createNote("From the commit on this replica until the last affected switch acknowledges it. One sample per second.")),
     createTunnelSection(status),
-    createElement("div", { class: "columns" }, createReplicaSection(status.replicas), createPendingSection(pendingChanges)),
+    createElement("div", { class: "columns" }, createReplicaSection("Replicas", voters), createPendingSection(pendingChanges)),
+    relays.length === 0 ? "" : createReplicaSection(`Relays (${relays.length})`, relays),
   ];
 }
 
-/** @param {ReplicaStatus[]} replicas */
-function createReplicaSection(replicas) {
-  return createSection("Replicas", createTable(replicas, {
+/** @param {LatencySample} [sample] */
+function describeSample(sample) {
+  if (!sample) {
+    return "no recent change";
+  }
+  const ageSeconds = Math.max(0, Math.round((Date.now() - Date.parse(sample.time)) / 1000));
+  return `${formatNumber(sample.change_count)} changes at ${formatTime(new Date(sample.time))}, ${formatNumber(ageSeconds)} s ago`;
+}
+
+/**
+ * @param {string} title
+ * @param {ReplicaStatus[]} replicas
+ */
+function createReplicaSection(title, replicas) {
+  return createSection(title, createTable(replicas, {
     Name: (replica) => replica.name,
     Role: (replica) => createBadge(SEVERITY_BY_ROLE[replica.role] ?? "warning", replica.role),
     Address: (replica) => replica.api_address,
@@ -61,7 +78,7 @@ function createPendingSection(changes) {
   const certainFirst = [...changes.items].sort((a, b) => Number(a.uncertain ?? false) - Number(b.uncertain ?? false));
   const omittedCount = changes.items.length - MAX_PENDING_ROWS;
   return createSection(title, createTable(certainFirst.slice(0, MAX_PENDING_ROWS), {
-    Version: (change) => formatNumber(change.version) + (change.uncertain ? " (uncertain)" : ""),
+    Version: (change) => createElement("span", {}, createVersionLink(change.version), change.uncertain ? " (uncertain)" : ""),
     Age: (change) => createBadge(getLagSeverity(change.age_ms), formatDuration(change.age_ms)),
     "Pending on": (change) => createElement("span", { class: "links" },
       ...change.pending_hosts.map((name) => createLink("hosts", name)),

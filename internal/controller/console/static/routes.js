@@ -1,6 +1,7 @@
 // The sections of a tenant's routes and virtual IPs.
 
 import { createBadge } from "./dom.js";
+import { getFieldColumns } from "./fields.js";
 import { createFilteredSection } from "./table.js";
 
 /**
@@ -14,12 +15,14 @@ export function createRoutingSections(view, { routes = [], virtual_ips: virtualI
       Network: (route) => route.network,
       Destination: (route) => route.destination_cidr,
       "Next hop": describeNextHop,
+      ...getFieldColumns(routes, ["name", "network", "destination_cidr", "next_hop"]),
     }),
     virtualIPs.length === 0 ? "" : createFilteredSection(view, "Virtual IPs", virtualIPs, {
       Name: (virtualIP) => virtualIP.name,
       Network: (virtualIP) => virtualIP.network,
       IP: (virtualIP) => virtualIP.ip,
       Candidates: (virtualIP) => virtualIP.ports.join(", ") || createBadge("warning", "none"),
+      ...getFieldColumns(virtualIPs, ["name", "network", "ip", "ports"]),
     }),
   ];
 }

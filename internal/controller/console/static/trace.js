@@ -1,8 +1,10 @@
 // The trace page. The form's values are in the page's address, so a trace can be shared as a link.
 
 import { callApi } from "./api.js";
-import { createBadge, createElement, createField, createForm, createLink, createSection } from "./dom.js";
-import { formatError, formatNumber } from "./format.js";
+import { createBadge, createElement, createField, createForm, createLink, createResourceLink, createSection } from "./dom.js";
+import { formatNumber } from "./format.js";
+import { loadPart } from "./pending.js";
+import { claimHistoryEntry } from "./session.js";
 import { createTable } from "./table.js";
 
 const MAX_PORT = 65535;
@@ -12,64 +14,61 @@ const PROTOCOLS = [...PROTOCOLS_WITH_PORTS, "icmp", "gre", "esp", "vrrp"];
 /** @type {Record<string, Severity | undefined>} */
 const SEVERITY_BY_VERDICT = { deliver: "ok", drop: "error" };
 
-/** @param {Record<string, string>} values */
-export function getTraceLocation(values) {
-  return `#/trace?${new URLSearchParams(values)}`;
-}
-
-/** @param {PageRequest} request */
-export async function renderTrace({ identity, query }) {
+/** @type {PageLoader} */
+export async function loadTrace({ identity, query, view }) {
   /** @type {Record<string, string>} */
-  const initial = { tenant: identity.tenant ?? "", protocol: "tcp", destination_port: "443", ...Object.fromEntries(query) };
+  const values = { tenant: identity.tenant ?? "", protocol: "tcp", destination_port: "443", ...Object.fromEntries(query) };
+  const renderVerdict = values.destination_ip ? await loadPart(view, String(query), () => runTrace(values)) : undefined;
   /**
    * @param {string} name
    * @param {Record<string, string | number>} attributes
    */
-  const createInput = (name, attributes = { required: "" }) => createElement("input", { name, value: initial[name] ?? "", ...attributes });
-  const protocol = createElement("select", { name: "protocol" }, ...PROTOCOLS.map((name) => createElement("option", {}, name)));
-  protocol.value = initial.protocol;
-  const direction = createElement("select", { name: "direction" },
-    createElement("option", { value: "" }, "port to IP"), createElement("option", { value: "inbound" }, "outside IP to port"));
-  direction.value = initial.direction ?? "";
-
-  const output = createElement("div", { id: "trace-result" }, initial.destination_ip ? await runTrace(initial) : "");
-  let latestTraceId = 0;
-  const form = createForm("Trace", [
-    createField("Tenant", createInput("tenant")),
-    createField("Sending port", createInput("port")),
-    createField("Destination IP", createInput("destination_ip")),
-    createField("Direction", direction),
-    createField("Protocol", protocol),
-    createField("Destination port", createInput("destination_port", { type: "number", min: 0, max: MAX_PORT })),
-  ], async (values) => {
-    history.replaceState(null, "", getTraceLocation(values));
-    output.replaceChildren();
-    const traceId = ++latestTraceId;
-    const result = await runTrace(values);
-    if (traceId === latestTraceId) {
-      output.replaceChildren(result);
-    }
-  });
-  return [createElement("h1", {}, "Trace"), createSection("First packet of a connection", form), output];
+  const createInput = (name, attributes = { required: "" }) => createElement("input", { name, value: values[name] ?? "", ...attributes });
+  /**
+   * @param {string} name
+   * @param {string[][]} options Each is a value and its label.
+   */
+  const createSelect = (name, options) => createElement("select", { name }, ...options.map(([value, label]) =>
+    createElement("option", { value, ...value === values[name] && { selected: "" } }, label)));
+  return () => [
+    createElement("h1", {}, "Trace"),
+    createSection("First packet of a connection", createForm("Trace", [
+      createField("Tenant", createInput("tenant")),
+      createField("Sending port", createInput("port")),
+      createField("Source IP", createInput("source_ip", { placeholder: "the port's own", title: "For a packet from the outside: the public address that receives it" })),
+      createField("Destination IP", createInput("destination_ip")),
+      createField("Direction", createSelect("direction", [["", "port to IP"], ["inbound", "outside IP to port"]])),
+      createField("Protocol", createSelect("protocol", PROTOCOLS.map((name) => [name, name]))),
+      createField("Destination port", createInput("destination_port", { type: "number", min: 0, max: MAX_PORT })),
+    ], (submitted) => {
+      claimHistoryEntry(`#/trace?${new URLSearchParams(submitted)}`);
+      Object.values(view.parts).forEach((part) => part.answer = undefined);
+      view.parts = {};
+      view.redraw();
+      view.refresh();
+    })),
+    createElement("div", { id: "trace-result" }, renderVerdict?.(({ title, trace }) => createVerdictSection(title, values, trace)) ?? ""),
+  ];
 }
 
-/** @param {Record<string, string>} values */
+/**
+ * @param {Record<string, string>} values
+ * @returns {Promise<{title: string, trace: Trace}>}
+ */
 async function runTrace(values) {
-  try {
-    const destinationPort = PROTOCOLS_WITH_PORTS.includes(values.protocol) ? parsePort(values.destination_port) : undefined;
-    const isInbound = values.direction === "inbound";
-    const ends = [`${values.tenant}/${values.port}`, values.destination_ip];
-    const packet = `${(isInbound ? ends.reverse() : ends).join(" to ")}, ${values.protocol}`;
-    const title = destinationPort === undefined ? `Verdict for ${packet}` : `Verdict for ${packet} port ${destinationPort}`;
-    return createVerdictSection(title, await callApi(["tenants", values.tenant, "trace"], {
-      port: values.port,
-      ...isInbound ? { source_ip: values.destination_ip, inbound: true } : { destination_ip: values.destination_ip },
-      protocol: values.protocol,
-      destination_port: destinationPort,
-    }));
-  } catch (error) {
-    return createElement("p", { role: "alert" }, formatError(error));
+  const destinationPort = PROTOCOLS_WITH_PORTS.includes(values.protocol) ? parsePort(values.destination_port) : undefined;
+  const isInbound = values.direction === "inbound";
+  const ends = [`${values.tenant}/${values.port}${values.source_ip ? ` as ${values.source_ip}` : ""}`, values.destination_ip];
+  const addresses = [values.source_ip || undefined, values.destination_ip];
+  if (isInbound) {
+    ends.reverse();
+    addresses.reverse();
   }
+  const trace = await callApi(["tenants", values.tenant, "trace"], {
+    port: values.port, source_ip: addresses[0], destination_ip: addresses[1], inbound: isInbound || undefined,
+    protocol: values.protocol, destination_port: destinationPort,
+  });
+  return { title: `Verdict for ${ends.join(" to ")}, ${values.protocol}${destinationPort === undefined ? "" : ` port ${destinationPort}`}`, trace };
 }
 
 /** @param {string} text */
@@ -82,9 +81,10 @@ function parsePort(text) {
 
 /**
  * @param {string} title
+ * @param {Record<string, string>} values
  * @param {Trace} trace
  */
-function createVerdictSection(title, trace) {
+function createVerdictSection(title, values, trace) {
   const rows = Object.entries({ "Desired state": trace.desired, "Sending switch": trace.source, "Receiving switch": trace.destination })
     .flatMap(([table, result]) => result ? [{ table, ...result }] : [])
     .concat((trace.gateways ?? []).map((result) => ({ table: `Gateway for ${trace.public_address}`, ...result })));
@@ -97,7 +97,8 @@ function createVerdictSection(title, trace) {
     Destination: (row) => [row.destination_port, row.route && `(route ${row.route})`].filter(Boolean).join(" "),
     Egress: (row) => describeDecision(row.egress),
     Ingress: (row) => describeDecision(row.ingress),
-  }));
+  }), createElement("p", { class: "note" }, "A trace ignores limits. Those and the recent drops are on the page of port ",
+    createResourceLink({ kind: "port", tenant: values.tenant, name: values.port }), "."));
 }
 
 /** @param {TraceRule} [decision] */
