@@ -101,3 +101,24 @@ func TestReplicaThatBecomesCurrentAgainRefreshesItsSwitchesAtOnce(t *testing.T) 
 		}
 	})
 }
+
+func TestOnlyASmallQueuedDeltaReplacesAHeartbeat(t *testing.T) {
+	for ruleCount, expectedHeartbeatCount := range map[int]int{1: 0, 100: wideSpanSize} {
+		b, now := newBurst(t), time.Now()
+		b.publishRules(ruleCount)
+		deltaCount, heartbeatCount := 0, 0
+		for _, d := range b.reconciler.shards {
+			d.cursors.NotifySubscribers()
+			var check sessionCheck
+			for _, s := range d.attached {
+				d.checkSession(s, &check)
+			}
+			for d.takeNextDelta(now) != nil {
+				deltaCount++
+			}
+			heartbeatCount += len(check.heartbeatSessions)
+		}
+		require.Equal(t, expectedHeartbeatCount, heartbeatCount)
+		require.Equal(t, max(wideSpanSize-heartbeatCount, shardCount*wideWindowSize), deltaCount)
+	}
+}

@@ -20,6 +20,8 @@ const (
 	emptyDeltaJitter   = 500 * time.Millisecond
 	// unresponsiveAge is the time without progress of a delta after which a switch counts as not connected.
 	unresponsiveAge = 2 * time.Second
+	// maxExpeditedSize keeps the transfers that can saturate a link within the scheduler's windows.
+	maxExpeditedSize = 4 << 10
 	// deltaCheckInterval is the period at which the age of a delta in flight is checked.
 	deltaCheckInterval = 250 * time.Millisecond
 )
@@ -128,8 +130,10 @@ func (d *shard) scheduleCheck(s *session, offset time.Duration) {
 func (d *shard) checkSession(s *session, check *sessionCheck) {
 	offset, nextOffset := check.offset, s.getHeartbeatOffset(check.offset)
 	if check.isNewlyIsolated || s.needsHeartbeat(offset, check.staleness) {
-		check.heartbeatSessions = append(check.heartbeatSessions, s)
-		s.recordHeartbeat(offset, check.staleness)
+		if check.isNewlyIsolated || !d.replaceHeartbeat(s) {
+			check.heartbeatSessions = append(check.heartbeatSessions, s)
+			s.recordHeartbeat(offset, check.staleness)
+		}
 		nextOffset = s.getHeartbeatOffset(offset)
 	}
 	age, emptyDeltaAge := check.now.Sub(s.sentTime), emptyDeltaInterval+s.timerJitter
@@ -153,6 +157,16 @@ func (d *shard) checkSession(s *session, check *sessionCheck) {
 		d.scheduler.requestDelta(s, classWidest, check.now)
 	}
 	d.scheduleCheck(s, nextOffset)
+}
+
+// replaceHeartbeat reports whether a small delta that waits in the scheduler is sent instead. A heartbeat costs half as much as
+// a delta, so the heartbeats of a backlog would prolong it. The next tick sends the heartbeat if the delta has not left.
+func (d *shard) replaceHeartbeat(s *session) bool {
+	isReplaced := s.mayExpedite() && d.cursors.GetPendingSize(s.host.ID) <= maxExpeditedSize
+	if isReplaced {
+		d.scheduler.expediteDelta(s)
+	}
+	return isReplaced
 }
 
 // startLivenessChecks follows the admission of a session, which is then either held or sent a delta.

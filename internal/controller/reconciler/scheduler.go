@@ -12,8 +12,8 @@ const (
 	// The smallest numbers of nearby switches with a delta in flight: of the wide classes, and of the narrow ones before classWide.
 	wideWindowSize   = 16 / shardCount
 	narrowWindowSize = 48 / shardCount
-	// The narrow window also has a slot for every sessionsPerNarrowSlot sessions, because their number sets the rate of narrow deltas.
-	sessionsPerNarrowSlot = 50
+	// Each window also has a slot for so many sessions, because their number sets the rate of deltas (journal/stream-loops.md).
+	sessionsPerNarrowSlot, sessionsPerWideSlot = 12, 128
 	// A delta of classPaced is sent only within the first pacedWindowSize slots of the wide window. Once due, it counts as wide.
 	pacedWindowSize = 4 / shardCount
 	// Narrow deltas that have waited for overloadDelay show an overload. An older wide delta then takes their slot, except at
@@ -45,6 +45,7 @@ var (
 // the backlog, the more updates coalesce in each delta. Resyncs bypass the scheduler.
 type scheduler struct {
 	queues                   [classCount]sessionQueue
+	expedited                sessionQueue
 	narrowWindow, wideWindow window
 	slowTiers                [slowTierCount]slowTier
 	narrowTurnCount          uint
@@ -70,6 +71,8 @@ type slowTier struct {
 type schedulerState struct {
 	// isRequested has the classes of the queued changes. The session is in their queues unless a delta is in flight.
 	isRequested [classCount]bool
+	isExpedited bool
+	requestTime time.Time // Of its oldest valid entry in any queue, or zero.
 	// generation increases to invalidate the session's entries in all queues.
 	generation uint64
 	isInFlight bool      // Also true from attachment until the resync is acknowledged, and while a probe is unanswered.
@@ -79,8 +82,13 @@ type schedulerState struct {
 
 func (s *schedulerState) isIdle() bool { return !s.isInFlight && s.isRequested == [classCount]bool{} }
 
+// mayExpedite reports whether a delta waits for a slot of the narrow or the wide window, and not only for a paced change.
+func (s *schedulerState) mayExpedite() bool {
+	return !s.isInFlight && !s.isExpedited && s.slowTier == nil && slices.Contains(s.isRequested[:classPaced], true)
+}
+
 func (s *schedulerState) clearRequests() {
-	s.isRequested = [classCount]bool{}
+	s.isRequested, s.isExpedited, s.requestTime = [classCount]bool{}, false, time.Time{}
 	s.generation++
 }
 
@@ -139,6 +147,7 @@ func newScheduler() *scheduler {
 // setSessionCount follows each change of the shard's attached sessions.
 func (c *scheduler) setSessionCount(count int) {
 	c.narrowWindow.setMinSlotCount(max(narrowWindowSize, count/sessionsPerNarrowSlot))
+	c.wideWindow.setMinSlotCount(max(wideWindowSize, count/sessionsPerWideSlot))
 }
 
 func (c *scheduler) requestDelta(s *session, class deltaClass, now time.Time) {
@@ -153,11 +162,23 @@ func (c *scheduler) enqueueSession(s *session, class deltaClass, now time.Time) 
 	if s.slowTier != nil {
 		queue = &s.slowTier.queue
 	}
+	if s.requestTime.IsZero() {
+		s.requestTime = now
+	}
 	queue.addEntry(queueEntry{s, s.generation, now, now.Add(deltaClasses[class].deferral)})
+}
+
+// expediteDelta makes the delta of s the next one, without a free slot. It requires s.mayExpedite.
+func (c *scheduler) expediteDelta(s *session) {
+	s.isExpedited = true
+	c.expedited.addEntry(queueEntry{s, s.generation, s.requestTime, s.requestTime})
 }
 
 // findNext returns the entry of the session that may get a delta now and the window for it, or nil.
 func (c *scheduler) findNext(now time.Time) (*queueEntry, *window) {
+	if entry := c.expedited.findFirst(); entry != nil {
+		return entry, &c.wideWindow
+	}
 	hasSlowBacklog := false
 	for index := range c.slowTiers {
 		tier := &c.slowTiers[index]

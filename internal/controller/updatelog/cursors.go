@@ -155,6 +155,21 @@ func (r *Registry[Owner]) NotifySubscribers() {
 	r.changedFeeds = r.changedFeeds[:0]
 }
 
+// GetPendingSize returns about the size of the delta that CutDelta would cut for a subscribed host.
+func (r *Registry[Owner]) GetPendingSize(hostID uint64) (size int) {
+	r.NotifySubscribers()
+	for _, c := range r.subscribers[hostID].pending {
+		switch {
+		case c.feed == nil:
+		case c.isInstalled:
+			size += int(c.feed.log.endOffset - c.position.offset)
+		default:
+			size += c.feed.log.segment.Size()
+		}
+	}
+	return size
+}
+
 // CutDelta moves all cursors of a subscribed host to the ends of their logs, and stores what they pass in delta.
 func (r *Registry[Owner]) CutDelta(hostID uint64, delta *Delta) {
 	r.NotifySubscribers()
