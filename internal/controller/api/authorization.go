@@ -93,7 +93,7 @@ func (s *server) confirmState(r *request) (isConfirmed bool, err error) {
 	case r.consistency == checkedAtCommit, r.consistency == localForOperators && !r.isFromTenant():
 		return false, nil
 	case (r.consistency == confirmedIfPossible || r.consistency == localWithoutQuorum) && !r.isFromTenant():
-		r.isUnconfirmed = !s.Replica.Consensus().GetStatus().HasQuorum || s.waitForQuorum(r.Context(), optionalQuorumTimeout) != nil
+		r.isUnconfirmed = !s.Replica.Consensus().HasQuorum() || s.waitForQuorum(r.Context(), optionalQuorumTimeout) != nil
 		if !r.isUnconfirmed {
 			return true, nil
 		}

@@ -50,7 +50,7 @@ func (s *server) serveSnapshot(r *request) error {
 			"stale=true is served only to clients on the replica's machine, but the request came from %s", r.RemoteAddr)
 	}
 	// A replica whose state a quorum confirms always uses it, so stale cannot bypass a token's revocation there.
-	if !isStale || s.Replica.Consensus().GetStatus().HasQuorum && s.Replica.CheckAgreement() == nil {
+	if !isStale || s.Replica.Consensus().HasQuorum() && s.Replica.CheckAgreement() == nil {
 		r.consistency = linearizable
 		err = s.confirmToken(r)
 	} else {

@@ -142,7 +142,7 @@ func (s *server) waitForVersions(r *request, query status.EnforcementQuery, vers
 // isAnswerLocal reports whether an answer to r may lack acknowledgments or machine faults that a majority knows.
 func (s *server) isAnswerLocal(r *request) bool {
 	node := s.Replica.Consensus()
-	return !node.GetStatus().HasQuorum || s.Replica.CheckAgreement() != nil || r.isUnconfirmed && node.GetConfirmedTime().Before(r.startTime)
+	return !node.HasQuorum() || s.Replica.CheckAgreement() != nil || r.isUnconfirmed && node.GetConfirmedTime().Before(r.startTime)
 }
 
 // restrictResult reduces result to what the actor of r may see.

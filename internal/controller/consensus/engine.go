@@ -51,8 +51,9 @@ type engine struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	intake   intake
-	isLeader atomic.Bool // Follows role.
+	intake    intake
+	isLeader  atomic.Bool // Follows role.
+	hasQuorum atomic.Bool // Status.HasQuorum after the last update.
 	// Guarded by node.applyMutex.
 	applier          applier
 	snapshotPauseEnd time.Time
@@ -191,6 +192,7 @@ func (e *engine) update(change func()) bool {
 	e.appendBatch()
 	e.submitRead()
 	e.dispatchOutput()
+	e.hasQuorum.Store(e.computeHasQuorum())
 	return true
 }
 

@@ -53,6 +53,12 @@ func (n *Node) GetStatus() Status {
 	return status
 }
 
+// HasQuorum returns Status.HasQuorum. It takes no lock, so thousands of requests can call it without delaying Raft.
+func (n *Node) HasQuorum() bool {
+	e := n.engine.Load()
+	return e != nil && e.hasQuorum.Load()
+}
+
 // IsLeader is a hint that takes no lock.
 func (n *Node) IsLeader() bool {
 	e := n.engine.Load()
@@ -88,7 +94,7 @@ func (e *engine) getStatus() Status {
 		Role: e.getRole(), Leader: e.routes[e.leaderID].Name,
 		ID: e.id, ClusterID: e.clusterID, Epoch: e.epoch,
 		Term: e.state.Term, CommitIndex: e.state.Commit, AppliedIndex: e.applied.Index,
-		HasQuorum: e.leaderID != raft.None && !e.isQuorumLost(),
+		HasQuorum: e.computeHasQuorum(),
 	}
 	if e.leaderID == raft.None && e.isOwnLogBehindCommitProofs() {
 		status.Detail = fmt.Sprintf("waiting for a replica that holds log index %d, which a witness saw committed",
@@ -102,6 +108,8 @@ func (e *engine) getStatus() Status {
 	}
 	return status
 }
+
+func (e *engine) computeHasQuorum() bool { return e.leaderID != raft.None && !e.isQuorumLost() }
 
 func (e *engine) getRole() Role {
 	self, _ := e.members.FindByID(e.id)

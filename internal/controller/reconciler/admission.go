@@ -31,9 +31,6 @@ var (
 // tableCheckInterval is the period at which the table of a switch that awaits its admission is compared with the local state.
 const tableCheckInterval = time.Second
 
-// maxTargetReaderCount bounds the Hellos that pass between two batches of the applier. Thousands can await the same confirmation.
-const maxTargetReaderCount = 256
-
 // synchronize admits the switch and sends it the difference between its table and its target.
 func (s *session) synchronize(hello *protocol.Hello) error {
 	r, d, source := s.reconciler, s.shard, s.reconciler.config.Source
@@ -182,7 +179,7 @@ func (s *session) attachToTarget(installedVersion uint64) (target Target, logs [
 			if err := s.reportCopy(); err != nil { // Another installation can connect during the probe.
 				return err
 			}
-			err := s.readTargetInTurn(func(current Target) error {
+			err := source.ReadTarget(s.host.ID, func(current Target) error {
 				target = current
 				if target.Version < minVersion {
 					return errAhead
@@ -213,16 +210,6 @@ func (s *session) attachToTarget(installedVersion uint64) (target Target, logs [
 		err = attach(0)
 	}
 	return target, logs, err
-}
-
-// readTargetInTurn does not take the permit to compute, because it mostly waits for the applier.
-func (s *session) readTargetInTurn(read func(Target) error) error {
-	r := s.reconciler
-	if err := r.targetReaders.Acquire(s.ctx, 1); err != nil {
-		return context.Cause(s.ctx)
-	}
-	defer r.targetReaders.Release(1)
-	return r.config.Source.ReadTarget(s.host.ID, read)
 }
 
 // attachSession needs a contactVersion that follows the host's last enrollment. A Hello can be delayed past an enrollment, and the

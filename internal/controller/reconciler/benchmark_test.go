@@ -65,7 +65,7 @@ func BenchmarkSendDelta(b *testing.B) {
 			for b.Loop() {
 				if outgoing := outgoingDeltas.Get().(*outgoingDelta); size <= protocol.ChunkSize {
 					s.sendFinalMessage(outgoing, updates)
-				} else if s.sendChunks(outgoing, updates) {
+				} else if s.sendChunks(updates) {
 					s.sendFinalMessage(outgoing, nil)
 				}
 				s.socket.waitUntilDrained(s.ctx)

@@ -27,7 +27,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"norvale.example/fabric/internal/controller/acceptor"
 	"norvale.example/fabric/internal/controller/enforcement"
@@ -123,8 +122,7 @@ type Reconciler struct {
 	acceptor         *acceptor.Acceptor
 	planner          *resync.Planner
 	resyncTransfers  resync.Budget
-	targetReaders    *semaphore.Weighted
-	chunkPermits     chan struct{}
+	chunkPermits     chan *chunkPermit
 	isIsolated       atomic.Bool
 	isClusterLagging atomic.Bool
 	isStopping       atomic.Bool
@@ -157,7 +155,6 @@ func New(config Config) *Reconciler {
 		startTime:       time.Now(),
 		planner:         resync.NewPlanner(),
 		resyncTransfers: resync.NewBudget(),
-		targetReaders:   semaphore.NewWeighted(maxTargetReaderCount),
 		remoteProbes:    newRemoteProbeLimiters(),
 		chunkPermits:    newChunkPermits(),
 		store:           logStore{logs: updatelog.Store{}, loads: loadTable{}, backlog: backlog{sizes: map[uint64]int{}}},

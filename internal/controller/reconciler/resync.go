@@ -41,10 +41,11 @@ func (s *session) sendDifference(hello *protocol.Hello, target Target, logs []*u
 		return err
 	}
 	digest := sumDigests(target.Segments)
-	outgoing := &outgoingDelta{delta: protocol.Delta{
+	outgoing := outgoingDeltas.Get().(*outgoingDelta)
+	outgoing.delta = protocol.Delta{
 		BaseVersion: hello.Version, Version: target.Version, CommitProof: target.CommitProof,
 		DigestHigh: digest.High, DigestLow: digest.Low, UsesGrants: true,
-	}}
+	}
 	metrics := s.reconciler.metrics
 	metrics.resyncs.Inc()
 	metrics.resyncSentBytes.Add(float64(outgoing.delta.SizeVT() + sumSizes(plan.Updates) + plan.RequestSize))

@@ -141,10 +141,7 @@ func (c *commitProofCodec) observeUnauthenticated(commitProof []byte, observe fu
 		return !isAuthentic
 	}
 	position := claim.Position
-	c.mutex.Lock()
-	observed := c.observed
-	c.mutex.Unlock()
-	if position.Epoch == observed.Epoch && position.Term <= observed.Term && position.Index <= observed.Index {
+	if c.isPositionObserved(position) {
 		return true
 	}
 	if !observe(position) {
@@ -154,6 +151,19 @@ func (c *commitProofCodec) observeUnauthenticated(commitProof []byte, observe fu
 	defer c.mutex.Unlock()
 	c.observed = position
 	return true
+}
+
+// isPositionObserved reports whether position would not raise the bound on candidates.
+func (c *commitProofCodec) isPositionObserved(position consensus.Position) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return position.Epoch == c.observed.Epoch && position.Term <= c.observed.Term && position.Index <= c.observed.Index
+}
+
+// isObserved is isPositionObserved for a proof. It is false unless that is authentic.
+func (c *commitProofCodec) isObserved(commitProof []byte) bool {
+	claim, isAuthentic := c.decodeClaim(commitProof)
+	return isAuthentic && c.isPositionObserved(claim.Position)
 }
 
 // ObserveCommitProof leaves a proof of another epoch to the Hello. A later one stops this replica permanently, which an

@@ -79,6 +79,9 @@ type Replica struct {
 	quorumReportTime   time.Time
 	firstConfirmedTime atomic.Pointer[time.Time]
 
+	// switchReads takes the read lock for the goroutines of switches.
+	switchReads readQueue
+
 	mutex           sync.RWMutex
 	state           *intent.State
 	stateGeneration uint64 // It increases when state is replaced.
@@ -100,6 +103,7 @@ func Open(config Config) (*Replica, error) {
 		maxFeatureLevel: intent.MaxFeatureLevel,
 		versionChanged:  make(chan struct{}),
 	}
+	r.switchReads.lock = r.mutex.RLocker()
 	r.compiler = compiler.New(r.state)
 	r.transport = transport.New(transport.Config{
 		Listener: config.PeerListener, Network: config.Network, Address: config.PeerListener.Addr().String(),

@@ -2,10 +2,11 @@ package replica
 
 import "norvale.example/fabric/internal/controller/intent"
 
-func (s targetSource) IsRetired(machine intent.Machine, version uint64, commitProof []byte) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return !s.state.IsRegistered(machine) && version <= s.state.Version() && s.wasDeclaredStopped(machine, version, commitProof)
+func (s targetSource) IsRetired(machine intent.Machine, version uint64, commitProof []byte) (isRetired bool) {
+	s.switchReads.runRead(func() {
+		isRetired = !s.state.IsRegistered(machine) && version <= s.state.Version() && s.wasDeclaredStopped(machine, version, commitProof)
+	})
+	return isRetired
 }
 
 // wasDeclaredStopped judges an unregistered machine by the version and the commit proof of its table. It requires r.mutex.

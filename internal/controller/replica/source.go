@@ -35,12 +35,15 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 	}
 }
 
-func (s targetSource) ReadHost(hostID uint64, read func(reconciler.Target) error) error {
+func (s targetSource) ReadHost(hostID uint64, read func(reconciler.Target) error) (err error) {
+	s.switchReads.runRead(func() { err = s.readHostLocked(hostID, read) })
+	return err
+}
+
+func (s targetSource) readHostLocked(hostID uint64, read func(reconciler.Target) error) error {
 	if err := s.CheckSupersession(); err != nil {
 		return err
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
 	if s.state.IsReplayOnly() {
 		return errReplayOnly
 	}
@@ -71,11 +74,12 @@ func getTunnelAddress(state *intent.State, hostID uint64) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-func (s targetSource) HasUnfencedHost(tunnelAddress netip.AddrPort) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	host := s.state.FindHostByAddress(tunnelAddress)
-	return host != nil && !host.Fenced
+func (s targetSource) HasUnfencedHost(tunnelAddress netip.AddrPort) (exists bool) {
+	s.switchReads.runRead(func() {
+		host := s.state.FindHostByAddress(tunnelAddress)
+		exists = host != nil && !host.Fenced
+	})
+	return exists
 }
 
 func (s targetSource) WaitCurrent(ctx context.Context) error {
@@ -111,20 +115,29 @@ func (s targetSource) VerifyCommitProof(ctx context.Context, commitProof []byte)
 }
 
 func (s targetSource) findDivergence(commitProof []byte) error {
+	compare := func() (relation commitProofRelation) {
+		s.switchReads.runRead(func() { relation = s.compareCommitProof(commitProof) })
+		return relation
+	}
+	// The admission request has usually delivered the proof, so that the Hello need not take the lock of Raft.
+	if s.commitProofs.isObserved(commitProof) && compare() == commitProofMatches {
+		return nil
+	}
 	if err := s.observeCommitProof(commitProof); err != nil {
 		return fmt.Errorf("%w: %w", reconciler.ErrDiverged, err)
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if relation := s.compareCommitProof(commitProof); relation == commitProofAhead || relation == commitProofDiverged {
+	if relation := compare(); relation == commitProofAhead || relation == commitProofDiverged {
 		return reconciler.ErrDiverged
 	}
 	return nil
 }
 
-func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.Hello) reconciler.Registration {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.Hello) (registration reconciler.Registration) {
+	s.switchReads.runRead(func() { registration = s.getRegistrationLocked(machine, hello) })
+	return registration
+}
+
+func (s targetSource) getRegistrationLocked(machine intent.Machine, hello *protocol.Hello) reconciler.Registration {
 	if s.state.Version() == 0 {
 		s.earlyMachines.Store(machine.HostID, machine)
 	}

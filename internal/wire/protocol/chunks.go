@@ -5,29 +5,26 @@ import "iter"
 // ChunkSize is the largest update chunk that a replica sends, in bytes. With its header it fills four TLS records.
 const ChunkSize = 64<<10 - 64
 
-// SplitUpdates returns the concatenation of updates in chunks. Each chunk is valid until the next.
-func SplitUpdates(updates [][]byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		var chunk []byte
+// SplitUpdates divides the concatenation of updates into chunks, without copying. It yields the parts of each chunk, in a list that
+// is valid until the next.
+func SplitUpdates(updates [][]byte) iter.Seq[[][]byte] {
+	return func(yield func([][]byte) bool) {
+		var parts [][]byte
+		freeSize := ChunkSize
 		for _, update := range updates {
 			for len(update) > 0 {
-				count := min(len(update), ChunkSize-len(chunk))
-				part := update[:count]
-				update = update[count:]
-				if count < ChunkSize { // Only a chunk that spans several updates, or the last one, is copied.
-					chunk = append(chunk, part...)
-					part = chunk
-				}
-				if len(part) == ChunkSize {
-					if !yield(part) {
+				size := min(len(update), freeSize)
+				parts, update, freeSize = append(parts, update[:size]), update[size:], freeSize-size
+				if freeSize == 0 {
+					if !yield(parts) {
 						return
 					}
-					chunk = chunk[:0]
+					parts, freeSize = parts[:0], ChunkSize
 				}
 			}
 		}
-		if len(chunk) > 0 {
-			yield(chunk)
+		if len(parts) > 0 {
+			yield(parts)
 		}
 	}
 }

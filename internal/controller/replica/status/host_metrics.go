@@ -46,7 +46,7 @@ func (c *hostCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(blockedTunnelsMetric, float64(len(summary.BlockedTunnels)))
 	sendGauge(oldestPendingMetric, summary.oldestPendingAge.Seconds())
 	sendGauge(disconnectedHostsMetric, float64(len(summary.disconnectedIDs)))
-	if !node.GetStatus().HasQuorum { // An isolated replica does not know the other replicas' streams.
+	if !node.HasQuorum() { // An isolated replica does not know the other replicas' streams.
 		summary.disconnectedIDs = nil
 	}
 	sendGauge(longestDisconnectionMetric, c.timer.recordHosts(summary.disconnectedIDs, time.Now()).Seconds())

@@ -18,7 +18,8 @@ func FuzzChunksReassemble(f *testing.F) {
 		pattern = pattern[:min(len(pattern), 7)]
 		updates := [][]byte{bytes.Repeat(pattern, int(firstCount)), nil, bytes.Repeat(pattern, int(secondCount))}
 		var assembler chunkAssembler
-		for chunk := range protocol.SplitUpdates(updates) {
+		for parts := range protocol.SplitUpdates(updates) {
+			chunk := slices.Concat(parts...)
 			require.LessOrEqual(t, len(chunk), protocol.ChunkSize)
 			assembler.addMessage(&protocol.ReplicaMessage{UpdateChunk: slices.Clone(chunk)})
 			assembler.addMessage(new(protocol.ReplicaMessage))
