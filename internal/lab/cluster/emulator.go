@@ -26,7 +26,7 @@ const (
 	EmulatorCommand = "emulate"
 	// maxEmulatorProcessorCount is about the number of processors that one network poller keeps busy.
 	maxEmulatorProcessorCount = 6
-	minEmulatorProcessorCount = 2
+	minEmulatorProcessorCount = 3
 	// maxStartingHostCount, of each emulator, keeps the start-up from being a reconnection storm, which a workload causes on purpose.
 	maxStartingHostCount = 32
 )
@@ -61,8 +61,8 @@ func (host *EmulatedHost) UpdateConditions(change func(*emulator.Conditions)) er
 func (cluster *Cluster) startEmulators(ctx context.Context, authority *pki.Authority) error {
 	switches := slices.DeleteFunc(slices.Clone(cluster.Switches), func(s *Switch) bool { return !s.IsEmulated || !s.IsLocal })
 	processCount := (len(switches) + emulator.MaxHostCount - 1) / emulator.MaxHostCount
-	// The emulators have half of the machine's CPUs. Each further processor would mostly be woken for one delta, which costs as much.
-	processorCount := min(max(runtime.NumCPU()/2/max(processCount, 1), minEmulatorProcessorCount), maxEmulatorProcessorCount)
+	// The emulators have three quarters of the machine's CPUs. Each further processor would mostly be woken for one delta, which costs as much.
+	processorCount := min(max(runtime.NumCPU()*3/4/max(processCount, 1), minEmulatorProcessorCount), maxEmulatorProcessorCount)
 	for index := range processCount {
 		hosts := switches[index*len(switches)/processCount : (index+1)*len(switches)/processCount]
 		if err := cluster.startEmulator(hosts, processorCount); err != nil {

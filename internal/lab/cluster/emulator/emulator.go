@@ -79,8 +79,9 @@ type ConditionsRequest struct {
 
 // A Service holds the hosts of this process. Its exported methods are those that package rpc serves.
 type Service struct {
-	logger *slog.Logger
-	cache  flowtable.SegmentCache
+	logger     *slog.Logger
+	cache      flowtable.SegmentCache
+	processors processorPool
 	// Configure sets the remaining fields, and precedes all other calls.
 	replicaAddresses []string
 	hosts            map[int]*host
@@ -93,7 +94,7 @@ func Serve(ctx context.Context, connection io.ReadWriteCloser, logger *slog.Logg
 	debug.SetGCPercent(gcPercent)
 	daemon.RequestHugePages() // Each delta reads the cold state of another host.
 	server := rpc.NewServer()
-	if err := server.RegisterName(serviceName, &Service{logger: logger}); err != nil {
+	if err := server.RegisterName(serviceName, &Service{logger: logger, processors: newProcessorPool()}); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)

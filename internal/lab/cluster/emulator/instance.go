@@ -25,6 +25,8 @@ type instance struct {
 	tunnelAddress  netip.AddrPort
 	agent          *agent.Agent
 	isSynchronized chan struct{}
+	// endStart releases the permit with which the agent has started, once it waits for a replica.
+	endStart func()
 	// byteCount is the traffic of all sockets, in both directions, since the previous delta.
 	byteCount atomic.Uint64
 	// resyncAddress is that of the replica whose resync the agent applies.
@@ -62,7 +64,10 @@ func startInstance(h *host, tunnelAddress netip.AddrPort) *instance {
 		Accountant:           accountant{time.Now()},
 		Logger:               h.service.logger.With("host", h.Identity.Name),
 	})
-	go i.agent.Run(i.ctx)
+	go func() {
+		i.endStart = h.service.processors.acquireStartPermit(i.ctx)
+		i.agent.Run(i.ctx)
+	}()
 	return i
 }
 
@@ -99,6 +104,7 @@ func (i *instance) Publish(table *flowtable.Table, report appliedreport.Report) 
 	for open := range i.sockets {
 		if open.replicaIndex == replicaIndex {
 			dialTime = max(dialTime, open.dialTime)
+			open.isSynchronized.Store(true)
 		}
 	}
 	h.resyncs = append(h.resyncs, resync{before: previous, after: table, Resync: history.Resync{

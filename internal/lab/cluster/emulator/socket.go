@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,6 +26,9 @@ type socket struct {
 	// ctx ends when the socket is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// Until isSynchronized is set, the reader holds a permit from the end of each Read. releasePermit is then not nil.
+	isSynchronized atomic.Bool
+	releasePermit  func()
 	// blocked is what the kernel drops. The host's mutex guards it.
 	blocked partition.Direction
 }
@@ -66,6 +70,7 @@ func (n socketNetwork) Dial(ctx context.Context, address string, options tcp.Dia
 		return nil, err
 	}
 	if s.Conn, err = n.Network.Dial(ctx, address, options); err != nil {
+		i.endStart()
 		return nil, err
 	}
 	h.mutex.Lock()
@@ -74,7 +79,7 @@ func (n socketNetwork) Dial(ctx context.Context, address string, options tcp.Dia
 		return nil, errors.Join(err, s.Conn.Close())
 	}
 	s.ctx, s.cancel = context.WithCancel(i.ctx)
-	i.sockets[s] = struct{}{}
+	i.sockets[s], s.releasePermit = struct{}{}, i.endStart
 	return s, nil
 }
 
@@ -91,6 +96,10 @@ func (s *socket) setPartition(direction partition.Direction) error {
 // Read leaves the data in the kernel while the host does not read. A read in progress returns only after a pause.
 func (s *socket) Read(buffer []byte) (int, error) {
 	i := s.instance
+	if s.releasePermit != nil {
+		s.releasePermit()
+		s.releasePermit = nil
+	}
 	if i.host.waitWhile(s.ctx, func(c *Conditions) bool { return c.IsPaused || c.IsNotReading }) != nil {
 		return 0, net.ErrClosed
 	}
@@ -100,6 +109,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	}
 	if count > 0 {
 		i.byteCount.Add(uint64(count))
+		if !s.isSynchronized.Load() {
+			s.releasePermit = i.host.service.processors.acquirePermit(s.ctx)
+		}
 	}
 	return count, err
 }

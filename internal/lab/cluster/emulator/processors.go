@@ -1,0 +1,46 @@
+package emulator
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+)
+
+// permitTimeout ends the permit of a host that waits for something other than its socket, such as a slow disk.
+const permitTimeout = 10 * time.Millisecond
+
+// A processorPool keeps one processor for the deltas of synchronized hosts. A real host has its own CPU, so its deltas never wait for
+// the handshakes and resyncs of a thousand others. Those compute only with a permit.
+type processorPool struct {
+	permits chan struct{}
+	// startTurn lets one starting host at a time wait for a permit, so that the hosts that have started go first.
+	startTurn chan struct{}
+}
+
+func newProcessorPool() processorPool {
+	return processorPool{permits: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)), startTurn: make(chan struct{}, 1)}
+}
+
+// acquirePermit returns the function that ends the permit before permitTimeout. That may be called several times.
+func (p processorPool) acquirePermit(ctx context.Context) (release func()) {
+	select {
+	case p.permits <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	var once sync.Once
+	releaseOnce := func() { once.Do(func() { <-p.permits }) }
+	timeout := time.AfterFunc(permitTimeout, releaseOnce)
+	return func() {
+		timeout.Stop()
+		releaseOnce()
+	}
+}
+
+// acquireStartPermit is acquirePermit for the start of a host.
+func (p processorPool) acquireStartPermit(ctx context.Context) (release func()) {
+	p.startTurn <- struct{}{}
+	defer func() { <-p.startTurn }()
+	return p.acquirePermit(ctx)
+}
