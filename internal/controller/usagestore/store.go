@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	cacheSize       = 24 << 20 // It includes the memory tables.
-	memoryTableSize = 8 << 20
+	cacheSize       = 64 << 20 // It includes the memory tables.
+	memoryTableSize = 24 << 20
 	maxOpenFiles    = 64
 	// damagedSuffix names the last damaged directory. It may hold the only copy of some records.
 	damagedSuffix = ".damaged"
@@ -111,6 +111,8 @@ func (s *Store) openDatabase(guard *pebbleguard.Guard, hasWrite bool) (*pebble.D
 		return nil, nil
 	}
 	options := &pebble.Options{CacheSize: cacheSize, MemTableSize: memoryTableSize, MaxOpenFiles: maxOpenFiles}
+	// Most of the bytes are random ids and counts, and each record is a read of another block.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return guard.OpenDatabase(s.config.FileSystem, s.config.Directory, options)
 }
 

@@ -139,7 +139,7 @@ func TestDamagedDirectoryIsKeptAndReplaced(t *testing.T) {
 
 // BenchmarkRegionStep measures one step of the collector among 1.2 million ports of 100,000 tenants, with its compactions.
 func BenchmarkRegionStep(b *testing.B) {
-	const portCount, tenantCount, stepSize = 1_200_000, 100_000, 8000
+	const portCount, tenantCount, stepSize = 1_200_000, 100_000, 4000
 	directory := filepath.Join(b.TempDir(), "usage")
 	store, _ := startStore(b, directory)
 	random, stepCount := rand.New(rand.NewPCG(1, 2)), 0

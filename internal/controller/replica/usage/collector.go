@@ -16,7 +16,7 @@ import (
 const (
 	// Every stepInterval the collector queries the next hostsPerStep switches. journal/usage.md has the cost.
 	stepInterval = 2 * time.Second
-	hostsPerStep = 200
+	hostsPerStep = 100
 	// surveyTimeout allows for a slow link.
 	surveyTimeout = 5 * time.Second
 	// maxBatchSize bounds the records of one write, and so the time for which it delays a read.
