@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/gopacket/gopacket/layers"
@@ -163,4 +164,59 @@ func FuzzAnswer(f *testing.F) {
 			require.Contains(t, []string{"0.0.0.0", "10.0.0.2"}, dhcp.YourClientIP.String())
 		}
 	})
+}
+
+func putNetwork(table *flowtable.Table, modify func(*flowtable.Network)) *flowtable.Table {
+	network, _ := table.GetNetwork(1)
+	modify(&network)
+	return datapathtest.PutEntries(table, 1, network.Encode())
+}
+
+func TestDHCPWithoutDefaultRoute(t *testing.T) {
+	omitDefaultRoute := func(network *flowtable.Network) { network.OmitsDefaultRoute = true }
+	table := datapathtest.PutEntries(putNetwork(buildTable(1), omitDefaultRoute), 1,
+		flowtable.Route{ID: 1, Destination: defaultRoute}.Encode(), flowtable.Route{ID: 2, Destination: netip.MustParsePrefix("192.0.2.0/24")}.Encode())
+	offer := exchangeDHCP(t, table, dhcpv4.MessageTypeDiscover)
+	require.Empty(t, offer.Router())
+	require.Equal(t, "[route to 10.1.0.0/24 via 10.0.0.1 route to 192.0.2.0/24 via 10.0.0.1 route to 169.254.169.254/32 via 10.0.0.1]",
+		fmt.Sprint(offer.ClasslessStaticRoute()))
+	routes := exchangeDHCP(t, putNetwork(buildTable(200), omitDefaultRoute), dhcpv4.MessageTypeDiscover).ClasslessStaticRoute()
+	require.Len(t, routes, maxRouteCountWithoutDefault+1)
+}
+
+func TestDHCPAnnouncesTheGatewayAsDNSServerOnlyIfThatIsInUse(t *testing.T) {
+	getOptions := func(table *flowtable.Table, modifiers ...dhcpv4.Modifier) string {
+		offer := exchangeDHCP(t, table, dhcpv4.MessageTypeDiscover, modifiers...)
+		return fmt.Sprintf("%s %q %q", offer.DNS(), offer.DomainName(), offer.HostName())
+	}
+	named := guest
+	named.DNSName = "web"
+	withoutServers := putNetwork(buildTable(0), func(network *flowtable.Network) { network.DNSServers = nil })
+	require.Equal(t, `[] "" ""`, getOptions(withoutServers))
+	require.Equal(t, `[10.0.0.1] "fabric.internal" "web"`, getOptions(datapathtest.PutEntries(withoutServers, 1, named.Encode())))
+	require.Equal(t, `[10.0.0.53] "" "web"`, getOptions(datapathtest.PutEntries(buildTable(0), 1, named.Encode())))
+
+	longDomain := strings.Repeat("a.", 94) + "a"
+	withDomain := putNetwork(withoutServers, func(network *flowtable.Network) { network.DNSDomain = longDomain })
+	require.Equal(t, `[10.0.0.1] "`+longDomain+`" ""`, getOptions(withDomain))
+	require.Equal(t, `[10.0.0.1] "" ""`, getOptions(withDomain, dhcpv4.WithGeneric(dhcpv4.OptionClientIdentifier, make([]byte, 200))))
+}
+
+func TestOnlyAnAddressThatCannotAppearIsUnreachable(t *testing.T) {
+	getError := func(frame []byte) string {
+		request := Request{Table: buildTable(1), PortID: guest.ID, Frame: frame}
+		var header packet.Header
+		require.NoError(t, header.Parse(frame))
+		if reply := request.AnswerUnreachable(nil, &header); reply != nil {
+			return datapathtest.GetLayer[*layers.ICMPv4](reply).TypeCode.String()
+		}
+		return ""
+	}
+	for destination, expected := range map[string]string{
+		"192.0.2.1": "DestinationUnreachable(Net)", "10.0.0.1": "DestinationUnreachable(Port)",
+		"10.0.0.9": "", "10.1.0.9": "", "10.0.0.255": "", "224.0.0.251": "", "255.255.255.255": "",
+	} {
+		require.Equal(t, expected, getError(newFlow("10.0.0.2", destination).BuildUDP(4000, 123, nil)), destination)
+	}
+	require.Empty(t, getError(newFlow("10.0.0.2", "192.0.2.1").BuildICMP(packet.ICMPDestinationUnreachable, 0, make([]byte, 28))))
 }
