@@ -44,7 +44,8 @@ func (w *worker) handleUnforwardedFrame(f *frame, result *flowcache.Result) {
 	}
 	w.trackUndeliverableFrame(f)
 	w.countTableDrop(f, result.Drop)
-	if result.Drop == flowtable.DropNoDestination && !f.origin.IsTunnel {
+	// The peer of synthetic ports has no stack that would wait, and takes each frame for a delivery.
+	if result.Drop == flowtable.DropNoDestination && !f.origin.IsTunnel && w.synthetic == nil {
 		w.sendReply(f, request.AnswerUnreachable(w.replyBuffer, &f.header))
 	}
 }
