@@ -4,6 +4,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client/apitypes"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
@@ -44,6 +45,19 @@ func listPage[V, R any](
 		return true
 	})
 	return items, next, nil
+}
+
+// listPageInParallel is listPage for a long list that is read while the applier waits. Each call of format misses the CPU cache.
+func listPageInParallel[V, R any](tree nameTable[V], page Page, format func(V) R) ([]R, string, error) {
+	const itemsPerTask = 512
+	values, next, _ := listPage(tree, page, nil, func(value V) V { return value })
+	items := make([]R, len(values))
+	return items, next, collection.RunParallel((len(values)+itemsPerTask-1)/itemsPerTask, func(task int) error {
+		for index := task * itemsPerTask; index < min((task+1)*itemsPerTask, len(values)); index++ {
+			items[index] = format(values[index])
+		}
+		return nil
+	})
 }
 
 // GetPolicy returns a tenant and all its resources.
@@ -94,7 +108,7 @@ func (s *State) ListTokens(actor Actor, page Page) ([]apitypes.Token, string, er
 	if actor.Role != apitypes.RoleAdministrator {
 		return nil, "", syntax.NewError(CodeForbidden, "", "role %q may not list tokens", actor.Role)
 	}
-	return listPage(&s.getSharedTables().tokensByName, page, nil, s.formatToken)
+	return listPageInParallel(&s.getSharedTables().tokensByName, page, s.formatToken)
 }
 
 // GetTenant returns one tenant.
@@ -118,7 +132,7 @@ func (s *State) ListTenants(actor Actor, page Page) ([]apitypes.Tenant, string, 
 	if err := checkProviderRead(actor); err != nil {
 		return nil, "", err
 	}
-	return listPage(&s.tenantsByName.Ordered, page, nil, s.formatTenant)
+	return listPageInParallel(&s.tenantsByName.Ordered, page, s.formatTenant)
 }
 
 // GetNetwork returns one network.
