@@ -39,8 +39,8 @@ func newRecordEncoder[R any](encode func(*intent.State, *R) flowtable.Entry) ent
 			}
 			return entries
 		},
-		encode: func(state *intent.State, _ *intent.Change, networkID, id uint64) flowtable.Entry {
-			if record := table.Find(state, networkID, id); record != nil {
+		encode: func(state *intent.State, change *intent.Change, networkID, id uint64) flowtable.Entry {
+			if record := table.Find(state, change, networkID, id); record != nil {
 				return encode(state, record)
 			}
 			return ""
@@ -70,7 +70,7 @@ func appendRules(entries []flowtable.Entry, state *intent.State, networkID uint6
 }
 
 func encodeChangedRule(_ *intent.State, change *intent.Change, networkID, id uint64) flowtable.Entry {
-	if rule := change.FindRule(id); rule != nil && rule.NetworkID == networkID {
+	if rule := intent.FindWrittenRecord[intent.Rule](change, id); rule != nil && rule.NetworkID == networkID {
 		return encodeRule(rule)
 	}
 	return ""

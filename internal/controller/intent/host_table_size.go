@@ -1,7 +1,7 @@
 package intent
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
@@ -19,15 +19,16 @@ type tableSizeBound struct {
 	sizeBeyondGrowth int
 }
 
-// listAddedNetworks returns, by host id, the networks of which the transaction adds a port to a host.
-func (t *transaction) listAddedNetworks() (networkIDs map[uint64][]uint64) {
+// appendAddedBindings fills the empty slice added with each host and network to which the transaction adds a port, in host id order.
+func (t *transaction) appendAddedBindings(added []span.CountChange) []span.CountChange {
 	t.spanLog = t.takeSpanLog()
 	for _, change := range t.spanLog.bindings {
 		if change.Increment > 0 {
-			collection.SetMapValue(&networkIDs, change.TargetID, append(networkIDs[change.TargetID], change.NetworkID))
+			added = append(added, change)
 		}
 	}
-	return networkIDs
+	slices.SortFunc(added, func(a, b span.CountChange) int { return cmp.Compare(a.TargetID, b.TargetID) })
+	return added
 }
 
 // checkHostTableSizes rejects a transaction that adds a port to a host whose table would exceed maxHostTableSize.
@@ -39,14 +40,18 @@ func (t *transaction) checkHostTableSizes() *Error {
 	if t.getTotalTableSize() <= maxHostTableSize || !t.HasLevel(Level2) {
 		return nil
 	}
-	addedNetworkIDs := t.listAddedNetworks()
+	added := t.appendAddedBindings(make([]span.CountChange, 0, 4))
 	// The bounds do not include the uncommitted peerings, and a rollback would restore deleted segments.
 	keepsSegments := len(t.spanLog.peers) == 0 && len(t.deletedNetworks) == 0
-	for _, hostID := range slices.Sorted(maps.Keys(addedNetworkIDs)) {
+	for len(added) > 0 {
 		if err := t.requireWholeState(); err != nil {
 			return err
 		}
-		host, room := t.hostsByID[hostID], maxHostTableSize-t.sumSegmentSizes(addedNetworkIDs[hostID])
+		hostID, room := added[0].TargetID, maxHostTableSize
+		for ; len(added) > 0 && added[0].TargetID == hostID; added = added[1:] {
+			room -= t.sumSegmentSizes([]uint64{added[0].NetworkID})
+		}
+		host := t.hostsByID[hostID]
 		if keepsSegments && t.isCachedBoundWithin(host, room) {
 			continue
 		}
@@ -87,7 +92,10 @@ func (s *State) addToTableSizeBounds(networkID uint64, hostIDs []uint64) {
 
 // requireRoomAtApply makes a preparation valid only while no host can exceed maxHostTableSize by it. A fork has no table of a host.
 func (t *transaction) requireRoomAtApply() {
-	addedNetworkIDs := t.listAddedNetworks()
+	var addedNetworkIDs map[uint64][]uint64 // By host id.
+	for _, binding := range t.appendAddedBindings(nil) {
+		collection.SetMapValue(&addedNetworkIDs, binding.TargetID, append(addedNetworkIDs[binding.TargetID], binding.NetworkID))
+	}
 	if len(addedNetworkIDs) == 0 {
 		return
 	}

@@ -365,8 +365,11 @@ func GetNetworkTable[R any]() NetworkTable[R] {
 	panic(fmt.Sprintf("no network has a table of %T", new(R)))
 }
 
-// Find returns nil if the network does not exist or has no such record.
-func (n NetworkTable[R]) Find(s *State, networkID, id uint64) *R {
+// Find returns nil if the network does not exist or has no such record. change is the last one of s, and saves decoding what it has written.
+func (n NetworkTable[R]) Find(s *State, change *Change, networkID, id uint64) *R {
+	if written := FindWrittenRecord[R](change, id); written != nil && n.kind.identify(s, written).networkID == networkID {
+		return written
+	}
 	if network := s.networksByID[networkID]; network != nil {
 		return n.kind.findInNetwork(network, id)
 	}

@@ -19,10 +19,10 @@ const MaxOperationCount = 100_000
 
 // A Change lists what one version wrote. All its lists are sorted by id and have no duplicates.
 type Change struct {
-	Version  uint64
-	Networks []NetworkChange
-	HostIDs  []uint64 // Hosts that were created, updated, fenced, unfenced or decommissioned.
-	Rules    []*Rule  // The written rules that exist.
+	Version        uint64
+	Networks       []NetworkChange
+	HostIDs        []uint64        // Hosts that were created, updated, fenced, unfenced or decommissioned.
+	writtenRecords []writtenRecord // A deleted one is a nil pointer.
 	// AwaitsOtherHosts is true if the version requires a recent version of hosts that neither version affects.
 	AwaitsOtherHosts bool
 	// HasEarlierScope is false if the version awaits only the spans of the affected Networks. See State.ReadLastScope.
@@ -31,13 +31,18 @@ type Change struct {
 	Compiled any
 }
 
-// FindRule returns nil unless the version created or updated the rule.
-func (c *Change) FindRule(id uint64) *Rule {
-	index, exists := slices.BinarySearchFunc(c.Rules, id, func(rule *Rule, id uint64) int { return cmp.Compare(rule.ID, id) })
-	if !exists {
-		return nil
+type writtenRecord struct {
+	id     uint64
+	record any
+}
+
+// FindWrittenRecord returns nil unless the version created or updated a record of type R with id.
+func FindWrittenRecord[R any](change *Change, id uint64) (record *R) {
+	index, exists := slices.BinarySearchFunc(change.writtenRecords, id, func(written writtenRecord, id uint64) int { return cmp.Compare(written.id, id) })
+	if exists {
+		record, _ = change.writtenRecords[index].record.(*R)
 	}
-	return c.Rules[index]
+	return record
 }
 
 // A NetworkChange is the effect of a version on the segment and the span of one network.
@@ -279,7 +284,7 @@ func (t *transaction) finishWrites() {
 		t.buffers.entry.AddSummaries(t.summaries)
 	}
 	t.change = &Change{
-		Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs, Rules: t.listFinalRules(),
+		Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs, writtenRecords: t.listWrittenRecords(),
 		AwaitsOtherHosts: t.departureVersion != 0,
 	}
 }
@@ -318,14 +323,9 @@ func (t *transaction) publishVersion() *Change {
 	return t.change
 }
 
-// listFinalRules requires mergeWrites.
-func (t *transaction) listFinalRules() (rules []*Rule) {
-	for _, write := range t.writes {
-		if rule, _ := write.next.(*Rule); rule != nil {
-			rules = append(rules, rule)
-		}
-	}
-	return rules
+// listWrittenRecords requires mergeWrites.
+func (t *transaction) listWrittenRecords() []writtenRecord {
+	return collection.MapSlice(t.writes, func(write recordWrite) writtenRecord { return writtenRecord{write.id, write.next} })
 }
 
 // mergeWrites replaces the undo log with the net write of each record, in id order.

@@ -133,6 +133,9 @@ func (c *costMeter) submitCharge(charge commandCharge) (isPaced bool) {
 
 // resetReplacedTenants does for the installation of a snapshot what submitCharge does for created tenants.
 func (c *costMeter) resetReplacedTenants(previous, next *intent.State) {
+	if previous.Version() == 0 { // No tenant has an account yet.
+		return
+	}
 	tenants, _, _ := next.ListTenants(intent.SystemActor, intent.Page{}) // An administrator may list them.
 	for _, tenant := range tenants {
 		if previous.GetTenantByID(tenant.ID) == nil {
