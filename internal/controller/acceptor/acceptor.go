@@ -61,6 +61,8 @@ type Replica interface {
 	GetStaleness() time.Duration
 	// IsClusterLagging returns that field of the replica's messages.
 	IsClusterLagging() bool
+	// PredictStall reports whether another replica is silent, and after which delay that counts as a stall. The delay can be negative.
+	PredictStall() (delay time.Duration, isSuspected bool)
 	// ObserveCommitProof passes the proof of an unauthenticated sender to the replica's elections. It returns false if the proof
 	// has an effect that only a Hello can cause.
 	ObserveCommitProof(proof []byte) (isHandled bool)

@@ -39,9 +39,9 @@ type fixture struct {
 	address     string
 	credentials *pki.Credentials
 
-	staleness, descriptorLimit                       atomic.Int64
-	knowsOutdatedTable, isStarting, isClusterLagging atomic.Bool
-	startupDone                                      chan struct{}
+	staleness, descriptorLimit                                      atomic.Int64
+	knowsOutdatedTable, isStarting, isClusterLagging, suspectsStall atomic.Bool
+	startupDone                                                     chan struct{}
 
 	mutex sync.Mutex
 	// proofs are those that the replica has observed, and admittedIDs the hosts in the order of their handshakes.
@@ -96,6 +96,10 @@ func (f *fixture) serveConnection(c *Connection) {
 func (f *fixture) GetStaleness() time.Duration { return time.Duration(f.staleness.Load()) }
 
 func (f *fixture) IsClusterLagging() bool { return f.isClusterLagging.Load() }
+
+func (f *fixture) PredictStall() (time.Duration, bool) {
+	return 2 * deliveryTime, f.suspectsStall.Load()
+}
 
 func (f *fixture) ObserveCommitProof(proof []byte) bool {
 	f.mutex.Lock()
@@ -400,5 +404,24 @@ func TestRetriesAreSpreadAndBounded(t *testing.T) {
 		for interval, count := range countsByInterval {
 			require.Less(t, count, 1500, "interval=%s", interval)
 		}
+	})
+}
+
+func TestEarlyRequestGetsAHandshakeOnlyOnceAnotherReplicaHasStalled(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fixture) {
+		request := &protocol.AdmissionRequest{HostId: 1, HasStream: true, IsEarly: true, CommitProof: []byte("proof")}
+		f.startClient(request).requireRefusal(t, reasonNoStall)
+		require.True(t, f.hasProof("proof"))
+
+		f.suspectsStall.Store(true)
+		waiting := f.startClients(1, request)[0]
+		f.suspectsStall.Store(false)
+		waiting.requireRefusal(t, reasonNoStall)
+
+		f.suspectsStall.Store(true)
+		f.startClients(1, request)
+		require.Empty(t, f.listAdmitted())
+		time.Sleep(2 * deliveryTime)
+		require.Equal(t, []uint64{1}, f.listAdmitted())
 	})
 }

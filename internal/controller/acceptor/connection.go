@@ -36,6 +36,7 @@ const (
 	reasonDescriptors = "descriptors"
 	reasonStandby     = "standby_budget"
 	reasonNotCurrent  = "not_current"
+	reasonNoStall     = "no_stall"
 )
 
 var errAbandoned = errors.New("the switch has closed the connection")
@@ -204,6 +205,10 @@ func (h *handshakeConnection) admit(protocols []string) error {
 
 func (h *handshakeConnection) waitForTurn() error {
 	c, target := h.connection, classHandshake
+	if h.request.GetIsEarly() && !h.waitForStall() {
+		c.acceptor.config.Replica.ObserveCommitProof(h.request.CommitProof)
+		return c.acceptor.newRefusal(reasonNoStall)
+	}
 	if h.request == nil {
 		h.waitForSample()
 	} else if err := c.WaitUntilPreferable(h.ctx, h.request, h.beginDeferral); err != nil {
@@ -228,6 +233,20 @@ func (h *handshakeConnection) waitForTurn() error {
 		err = c.setClass(target)
 	}
 	return err
+}
+
+// waitForStall reports whether another replica is silent, and stays so until that counts as a stall.
+func (h *handshakeConnection) waitForStall() bool {
+	replica := h.connection.acceptor.config.Replica
+	delay, isSuspected := replica.PredictStall()
+	if isSuspected && delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-h.ctx.Done():
+		}
+		_, isSuspected = replica.PredictStall()
+	}
+	return isSuspected
 }
 
 func (h *handshakeConnection) isQueuedElsewhere() bool {

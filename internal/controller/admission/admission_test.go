@@ -2,8 +2,8 @@ package admission
 
 import (
 	"context"
-	"maps"
 	"fmt"
+	"maps"
 	"sync"
 	"testing"
 	"testing/synctest"

@@ -92,7 +92,7 @@ func (t *Tracker) ListStalledHosts(now time.Time) (hostIDs []uint64) {
 // ListUnreportedHosts returns those of listCandidates that have no known stream, if a replica is silent at now. They may have
 // moved to that replica after its last report.
 func (t *Tracker) ListUnreportedHosts(now time.Time, listCandidates func() []uint64) []uint64 {
-	if !t.hasSilentReplica(now) {
+	if t.GetOverdueDuration(now) == 0 {
 		return nil
 	}
 	hostIDs := listCandidates()
@@ -104,15 +104,16 @@ func (t *Tracker) ListUnreportedHosts(now time.Time, listCandidates func() []uin
 	return hostIDs
 }
 
-func (t *Tracker) hasSilentReplica(now time.Time) bool {
+// GetOverdueDuration returns for how long the most silent replica has counted as silent at now, or 0 if none does.
+func (t *Tracker) GetOverdueDuration(now time.Time) (duration time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for name, table := range t.iterateActiveTables() {
-		if silence, _ := table.getSilence(now); name != LocalReplica && silence > stallTimeout {
-			return true
+		if silence, _ := table.getSilence(now); name != LocalReplica {
+			duration = max(duration, silence-stallTimeout)
 		}
 	}
-	return false
+	return duration
 }
 
 // listSilentHosts returns the hosts of the replicas that send no report, and of those whose reports have no acknowledgment.

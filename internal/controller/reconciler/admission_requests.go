@@ -17,6 +17,14 @@ func (j admissionJudge) GetStaleness() time.Duration {
 	return staleness
 }
 
+func (j admissionJudge) PredictStall() (delay time.Duration, isSuspected bool) {
+	overdueDuration := time.Duration(j.peerOverdueDuration.Load())
+	if delay = j.getStallDelay() - overdueDuration; delay > 0 {
+		delay += stallCheckInterval
+	}
+	return delay, overdueDuration > 0
+}
+
 func (j admissionJudge) ObserveCommitProof(proof []byte) bool {
 	return j.config.Source.ObserveCommitProof(proof)
 }

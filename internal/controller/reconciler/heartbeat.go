@@ -8,7 +8,7 @@ import (
 
 const (
 	// A session that was sent nothing for heartbeatInterval gets a heartbeat.
-	heartbeatInterval = 500 * time.Millisecond
+	heartbeatInterval = protocol.HeartbeatInterval
 	// A replica that has heard from no majority for isolationTimeout reports itself as stale. An election or a lagging
 	// applier does not count, because no other replica would serve the switches better.
 	isolationTimeout = 250 * time.Millisecond
@@ -22,7 +22,7 @@ const (
 
 func (r *Reconciler) updateIsolation() {
 	source := r.config.Source
-	silence := min(time.Since(source.GetConfirmedTime()), time.Since(source.GetQuorumContactTime())) - r.getFailoverDelay()
+	silence := min(time.Since(source.GetConfirmedTime()), time.Since(source.GetQuorumContactTime())) - r.getStallDelay()
 	r.isIsolated.Store(silence > isolationTimeout)
 	var resumeOffset time.Duration
 	if silence > suspicionTimeout && silence <= isolationTimeout {

@@ -14,6 +14,8 @@ const (
 	maxUndelayedStreamCount = 1500
 	failoverDelayPerStream  = 100 * time.Microsecond
 	maxFailoverDelay        = 600 * time.Millisecond
+	// maxStallDelay bounds it for a stall or an isolation. Moving 10,000 switches takes a second, and the change can be half a second old.
+	maxStallDelay = 300 * time.Millisecond
 	// A replica reports its lag for a further lagMemoryFactor times that delay.
 	lagMemoryFactor = 8
 )
@@ -22,6 +24,8 @@ const (
 func (r *Reconciler) getFailoverDelay() time.Duration {
 	return computeFailoverDelay(r.acceptor.CountStreams())
 }
+
+func (r *Reconciler) getStallDelay() time.Duration { return min(r.getFailoverDelay(), maxStallDelay) }
 
 func computeFailoverDelay(streamCount int) time.Duration {
 	return min(time.Duration(max(0, streamCount-maxUndelayedStreamCount))*failoverDelayPerStream, maxFailoverDelay)

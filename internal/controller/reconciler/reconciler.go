@@ -125,8 +125,10 @@ type Reconciler struct {
 	chunkPermits     chan *chunkPermit
 	isIsolated       atomic.Bool
 	isClusterLagging atomic.Bool
-	isStopping       atomic.Bool
-	connections      sync.Map // The keys are the open *queuedConnection values.
+	// peerOverdueDuration is the latest result of Tracker.GetOverdueDuration.
+	peerOverdueDuration atomic.Int64
+	isStopping          atomic.Bool
+	connections         sync.Map // The keys are the open *queuedConnection values.
 
 	store             logStore
 	congestedNetworks atomic.Pointer[map[uint64]bool]

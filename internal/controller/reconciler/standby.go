@@ -108,10 +108,12 @@ func (r *Reconciler) listStandbyHosts() []uint64 {
 // reportStalledStreams judges the other replicas as of the last contact with a majority. So a replica that was itself
 // paused or isolated accuses no other. One that lags has nothing better to offer.
 func (r *Reconciler) reportStalledStreams() {
+	contactTime := r.config.Source.GetQuorumContactTime()
+	r.peerOverdueDuration.Store(int64(r.config.Tracker.GetOverdueDuration(contactTime)))
 	if r.hasLagged() {
 		return
 	}
-	contactTime := r.config.Source.GetQuorumContactTime().Add(-r.getFailoverDelay())
+	contactTime = contactTime.Add(-r.getStallDelay())
 	hostIDs := append(r.config.Tracker.ListStalledHosts(contactTime), r.config.Tracker.ListUnreportedHosts(contactTime, r.listStandbyHosts)...)
 	var standbys []*session
 	now := time.Now()

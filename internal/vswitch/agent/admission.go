@@ -13,6 +13,8 @@ import (
 type admissionState struct {
 	// claimsStream is set from a request with has_stream until its admission.
 	claimsStream bool
+	// isEarly is that field of the request.
+	isEarly bool
 	// isDeferred is set from the replica's deferral until the admission. On the standby it is set from the request until that is
 	// admitted or no longer needed.
 	isDeferred bool
@@ -50,7 +52,7 @@ func (s *replicaSet) getDeadline(attempt *stream) time.Time {
 // buildRequest describes the switch to the replica of s. The caller holds the mutex.
 func (a *Agent) buildRequest(s *stream, isStandby bool) *protocol.AdmissionRequest {
 	request := protocol.NewAdmissionRequest(a.state.Table, a.state.CommitProof, a.config.TunnelPort)
-	request.IsStandby = isStandby
+	request.IsStandby, request.IsEarly = isStandby, s.isEarly
 	s.claimsStream = !isStandby && time.Now().Before(a.replicas.getClaimEndTime(s.replica))
 	request.HasStream = s.claimsStream
 	if request.HasStream && a.replicas.findStream(func(candidate *stream) bool { return candidate.hasMessage }) != nil {

@@ -85,6 +85,8 @@ type replicaSet struct {
 	synchronizedAddress string
 	// hedgeTime is the earliest time to open another stream. It exceeds freshUntil only while all replicas lag.
 	hedgeTime time.Time
+	// earlyTime is the latest value of hedgeTime that planEarlyAttempt has set.
+	earlyTime time.Time
 	// extendedHedgeDelay replaces transferHedgeDelay from a discarded transfer until the next delta. Otherwise it is 0.
 	extendedHedgeDelay time.Duration
 	isStatic           bool
@@ -175,8 +177,8 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 	s.expireStreams(now)
 	s.addSpares()
 	s.addRedialSpares()
-	selected := s.selectReplica(now)
-	if selected == nil {
+	selected, isEarly := s.selectReplica(now), s.takeEarlyAttempt(now)
+	if selected == nil || isEarly && s.hasAnyReadyStandby() {
 		s.scheduleAttempt(s.getIdleDuration(now))
 		return nil
 	}
@@ -188,7 +190,7 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 	if selected.stream == nil {
 		selected.stream = newStream(ctx, selected)
 	}
-	selected.stream.deadline = now.Add(dialTimeout)
+	selected.stream.deadline, selected.stream.isEarly = now.Add(dialTimeout), isEarly
 	s.preferred = nil
 	s.scheduleAttempt(s.getDialInterval(now))
 	return selected.stream
@@ -263,6 +265,7 @@ func (s *replicaSet) recordMessage(current *stream, message *protocol.ReplicaMes
 		s.freshUntil = now.Add(freshness)
 		s.hedgeTime, s.pacingState = s.freshUntil, pacingState{}
 		s.closeOtherStreams(current)
+		s.planEarlyAttempt(current, message, now)
 	} else if endTime := now.Add(heartbeatRequestTimeout); !wasStale && current.isSynchronized && s.hedgeTime.After(endTime) {
 		// The replica has reported its isolation. One that has just resumed from a pause revokes that report within the timeout.
 		s.freshUntil, s.hedgeTime = endTime, endTime
@@ -288,6 +291,10 @@ func (s *replicaSet) closeStream(closed *stream, cause error) {
 func (s *replicaSet) recordFailure(failed *stream, cause error) {
 	now := time.Now()
 	s.closeStream(failed, cause)
+	if failed.isEarly { // The synchronized stream is still fresh.
+		s.scheduleAttempt(0)
+		return
+	}
 	delay := failed.replica.backoff.NextBackOff()
 	if refusal, isRefused := errors.AsType[*protocol.RefusalError](cause); isRefused {
 		delay = max(refusal.RetryDelay, minRetryInterval)

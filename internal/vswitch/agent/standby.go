@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// minFirstStandbyDelay bounds the delay that a replica asks for. Until the standby is ready, a failover takes 1.3 s.
+	// minFirstStandbyDelay bounds the delay that a replica asks for. Until the standby is ready, a failover needs a handshake.
 	minFirstStandbyDelay = 200 * time.Millisecond
 	// minStandbyDelay is the timeout of an attempt, and the delay after a failed one. It doubles with each failure.
 	minStandbyDelay = 1500 * time.Millisecond

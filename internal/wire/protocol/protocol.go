@@ -36,6 +36,8 @@ const (
 	// StalenessLimit is how long a switch stays with a replica after that replica's last known
 	// confirmation by a quorum. The rest of the 2 s revocation bound is left for the failover.
 	StalenessLimit = 1300 * time.Millisecond
+	// HeartbeatInterval is the longest time for which a replica sends nothing on a stream.
+	HeartbeatInterval = 500 * time.Millisecond
 	// A write to the table store counts as slow or stalled from these durations.
 	SlowWriteDuration    = 100 * time.Millisecond
 	StalledWriteDuration = 2 * time.Second

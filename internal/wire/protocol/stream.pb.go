@@ -496,8 +496,10 @@ type AdmissionRequest struct {
 	HasStream bool `protobuf:"varint,7,opt,name=has_stream,json=hasStream,proto3" json:"has_stream,omitempty"`
 	// With has_stream: the time since the latest confirmation that any replica has reported. 0 if no stream has had a message.
 	StalenessMilliseconds uint32 `protobuf:"varint,8,opt,name=staleness_milliseconds,json=stalenessMilliseconds,proto3" json:"staleness_milliseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set if the switch has no standby, and only a heartbeat is overdue. The replica refuses it unless it would report a stall.
+	IsEarly       bool `protobuf:"varint,9,opt,name=is_early,json=isEarly,proto3" json:"is_early,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmissionRequest) Reset() {
@@ -584,6 +586,13 @@ func (x *AdmissionRequest) GetStalenessMilliseconds() uint32 {
 		return x.StalenessMilliseconds
 	}
 	return 0
+}
+
+func (x *AdmissionRequest) GetIsEarly() bool {
+	if x != nil {
+		return x.IsEarly
+	}
+	return false
 }
 
 // AdmissionStatus is sent, unencrypted, while the ClientHello of an AdmissionRequest gets no answer. With no field but the
@@ -2305,7 +2314,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\x12:\n" +
 	"\x19accepts_admission_request\x18\x02 \x01(\bR\x17acceptsAdmissionRequest\x12\x1f\n" +
 	"\vis_admitted\x18\x03 \x01(\bR\n" +
-	"isAdmitted\"\x9d\x02\n" +
+	"isAdmitted\"\xb8\x02\n" +
 	"\x10AdmissionRequest\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x1f\n" +
 	"\vtunnel_port\x18\x02 \x01(\rR\n" +
@@ -2318,7 +2327,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"is_standby\x18\x06 \x01(\bR\tisStandby\x12\x1d\n" +
 	"\n" +
 	"has_stream\x18\a \x01(\bR\thasStream\x125\n" +
-	"\x16staleness_milliseconds\x18\b \x01(\rR\x15stalenessMilliseconds\"\xa0\x02\n" +
+	"\x16staleness_milliseconds\x18\b \x01(\rR\x15stalenessMilliseconds\x12\x19\n" +
+	"\bis_early\x18\t \x01(\bR\aisEarly\"\xa0\x02\n" +
 	"\x0fAdmissionStatus\x125\n" +
 	"\x16staleness_milliseconds\x18\x01 \x01(\rR\x15stalenessMilliseconds\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +

@@ -457,6 +457,16 @@ func (m *AdmissionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsEarly {
+		i--
+		if m.IsEarly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.StalenessMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalenessMilliseconds))
 		i--
@@ -2145,6 +2155,9 @@ func (m *AdmissionRequest) SizeVT() (n int) {
 	}
 	if m.StalenessMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StalenessMilliseconds))
+	}
+	if m.IsEarly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4066,6 +4079,26 @@ func (m *AdmissionRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEarly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

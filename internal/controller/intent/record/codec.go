@@ -26,7 +26,7 @@ type Codec[R any] struct {
 
 	// decodeStored is Decode for bytes that it has accepted before, or that Encode has produced.
 	decodeStored func(encoded []byte) *R
-	scanners *sync.Pool // Of results of NewScanner.
+	scanners     *sync.Pool // Of results of NewScanner.
 }
 
 // codecs holds the *Codec of each type of record. Only the initialization of this package writes it.
