@@ -1,17 +1,15 @@
 package cli
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
-	"norvale.example/fabric/internal/wire/domainxml"
+	"norvale.example/fabric/internal/vswitch/libvirt/domainxml"
+	"norvale.example/fabric/internal/vswitch/services/guestdata"
 )
 
 func (a *application) newPortXMLCommand() *cobra.Command {
@@ -22,22 +20,18 @@ func (a *application) newPortXMLCommand() *cobra.Command {
 		if guest.Ports, err = i.resolveGuestPorts(strings.Split(i.arguments[0], ",")); err != nil {
 			return err
 		}
-		if guest.PublicKeys, err = i.readPublicKeys(keysPath); err != nil {
+		if guest.PublicKeys, err = parseGuestFile(i, keysPath, guestdata.MaxPublicKeysSize, parseRequiredKeys); err != nil {
 			return err
 		}
-		if guest.UserData, err = i.readGuestFile(userDataPath, domainxml.MaxUserDataSize); err != nil {
-			return err
-		}
-		domain, err := i.readGuestFile(domainPath, maxDomainSize)
-		if err != nil {
+		if guest.UserData, err = parseGuestFile(i, userDataPath, guestdata.MaxUserDataSize, guestdata.NormalizeUserData); err != nil {
 			return err
 		}
 		text, err := guest.FormatElements()
 		if domainPath != "" {
-			text, err = guest.MergeInto(domain)
+			text, err = parseGuestFile(i, domainPath, maxDomainSize, guest.MergeInto)
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", domainPath, err)
+			return err
 		}
 		return i.printResult(map[string]string{"xml": text}, func() { _, _ = i.output.WriteString(text) }) // The final Flush reports an error.
 	})
@@ -68,35 +62,34 @@ func (i *invocation) resolveGuestPorts(names []string) (ports []domainxml.Port, 
 	return ports, nil
 }
 
-func (i *invocation) readPublicKeys(path string) ([]string, error) {
-	content, err := i.readGuestFile(path, domainxml.MaxUserDataSize)
-	keys := domainxml.ParsePublicKeys(string(content))
-	switch {
-	case err != nil || path == "":
-		return nil, err
-	case bytes.Contains(content, []byte("PRIVATE KEY")):
-		return nil, fmt.Errorf("%s has a private key, expected public keys", path)
-	case len(keys) == 0 || !utf8.Valid(content) || bytes.IndexByte(content, 0) >= 0:
-		return nil, fmt.Errorf("%s has no key or is not UTF-8 text, expected one public key on each line", path)
-	default:
-		return keys, nil
+func parseRequiredKeys(content []byte) ([]string, error) {
+	keys, err := guestdata.ParsePublicKeys(content)
+	if err == nil && len(keys) == 0 {
+		return nil, errors.New("the file has no key")
 	}
+	return keys, err
 }
 
-// readGuestFile returns nil for an empty path. It converts text with a byte order mark to UTF-8 without one, and changes no other file.
-func (i *invocation) readGuestFile(path string, maxSize int) (content []byte, err error) {
+// parseGuestFile returns the zero value for an empty path. Its errors name the file.
+func parseGuestFile[Result any](i *invocation, path string, maxSize int, parse func([]byte) (Result, error)) (zero Result, _ error) {
 	if path == "" {
-		return nil, nil
+		return zero, nil
 	}
-	err = i.readInput(path, func(fileName string, file io.Reader) (err error) {
-		content, err = io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), int64(maxSize)+1))
+	var result Result
+	err := i.readInput(path, func(fileName string, file io.Reader) error {
+		content, err := io.ReadAll(io.LimitReader(file, int64(maxSize)+1))
 		if len(content) > maxSize {
-			return fmt.Errorf("%s exceeds the limit of %d bytes", fileName, maxSize)
+			err = fmt.Errorf("the file exceeds the limit of %d bytes", maxSize)
+		} else if err == nil {
+			result, err = parse(content)
 		}
-		return err
+		if err != nil {
+			return fmt.Errorf("%s: %w", fileName, err)
+		}
+		return nil
 	})
 	if err != nil {
-		return nil, err
+		return zero, err
 	}
-	return content, nil
+	return result, nil
 }

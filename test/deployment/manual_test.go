@@ -25,7 +25,7 @@ var (
 
 // TestRequirements lets `make test` say why the other test is skipped.
 func TestRequirements(t *testing.T) {
-	err := testbed.CheckRequirements("make", "dpkg-deb", "curl", "jq", "ping", "iperf3", "ss", "bird", "sysctl")
+	err := testbed.CheckRequirements("make", "dpkg-deb", "curl", "jq", "ping", "iperf3", "ss", "bird", "sysctl", "sshd", "ssh", "dnsmasq", "udhcpc")
 	if err == nil {
 		err = newIsolatedCommand("mount -t proc proc /proc; mount -t tmpfs tmpfs /mnt; ip link add type bridge").Run()
 	}
@@ -97,6 +97,7 @@ func TestManual(t *testing.T) {
 	packagePath := buildPackage(t, "1.0.0")
 	t.Run("tutorial", func(t *testing.T) { followTutorial(t, packagePath) })
 	t.Run("gateways", func(t *testing.T) { followGateways(t, packagePath) })
+	t.Run("cloud guests", func(t *testing.T) { followCloudGuests(t, packagePath, "namespaces") })
 	t.Run("operations", func(t *testing.T) { followOperations(t, packagePath, buildPackage(t, "1.0.1")) })
 }
 

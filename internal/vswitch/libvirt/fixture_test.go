@@ -21,8 +21,8 @@ import (
 	"norvale.example/fabric/internal/controller/controllertest"
 	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/libvirt/domainxml"
 	"norvale.example/fabric/internal/vswitch/services/guestdata"
-	"norvale.example/fabric/internal/wire/domainxml"
 	"norvale.example/fabric/internal/wire/pki"
 )
 

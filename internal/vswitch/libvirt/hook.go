@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/vswitch/libvirt/domainxml"
 	"norvale.example/fabric/internal/vswitch/services/guestdata"
-	"norvale.example/fabric/internal/wire/domainxml"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 

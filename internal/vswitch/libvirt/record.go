@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/platform/durable"
-	"norvale.example/fabric/internal/wire/domainxml"
+	"norvale.example/fabric/internal/vswitch/libvirt/domainxml"
 )
 
 const recordFormatVersion = 1

@@ -1,8 +1,7 @@
 # shellcheck shell=bash
 # The guest of namespaces.bash. It does what the tutorial needs of cloud-init, and serves SSH until /mnt/images/stop appears.
 set -eu
-umount --lazy /proc
-cd -P /proc/self
+cd -P /var/lib/all-processes/self
 echo "${PWD##*/}" >/mnt/images/guest.pid
 cd /
 mount -t tmpfs tmpfs /run

@@ -4,9 +4,13 @@ definition=/etc/libvirt/qemu/web.xml
 autostart_link=/etc/libvirt/qemu/autostart/web.xml
 status_file=/run/libvirt/qemu/web.xml
 live_definition=/mnt/images/live.xml
+all_processes=/var/lib/all-processes # The test's own /proc, which the machine's hides.
 
 prepare_libvirt() {
-	mkdir -p /run/libvirt/qemu
+	mkdir -p /run/libvirt/qemu "$all_processes"
+	umount --lazy /proc
+	mount --bind /proc "$all_processes"
+	mount -t proc proc /proc
 	echo "<domain><name>web</name><uuid>$(</proc/sys/kernel/random/uuid)</uuid></domain>" >~/base.xml
 }
 
@@ -30,17 +34,19 @@ write_status() {
 	mv "$status_file.new" "$status_file"
 }
 
-# Runs a command in the given namespaces of a process of the test's own /proc, which the machine's hides.
+# Runs a command in the namespaces of the process whose id is in a file.
 enter_process() {
-	unshare --mount bash -ec 'umount --lazy /proc; exec nsenter --target "$@"' bash "$@"
+	local directory
+	directory=$all_processes/$(<"$1")/ns
+	nsenter --net="$directory/net" --mount="$directory/mnt" --uts="$directory/uts" "${@:2}"
 }
 
 run_on_machine() {
-	enter_process "$(<"/mnt/$1/init.pid")" --net --mount --uts env HOSTNAME="$1" HOME="/mnt/$1/root" bash -ec ". /mnt/commands.bash; $2"
+	enter_process "/mnt/$1/init.pid" env HOSTNAME="$1" HOME="/mnt/$1/root" bash -ec ". /mnt/commands.bash; $2"
 }
 
 run_in_guest() {
-	enter_process "$(</mnt/images/guest.pid)" --net --mount --uts "$@"
+	enter_process /mnt/images/guest.pid "$@"
 }
 
 # Gives the guest a device on this machine's TAP device, in place of its former one.
@@ -49,8 +55,7 @@ attach_guest() {
 	device=$(grep -oP 'source dev="\K\w+' "$live_definition")
 	mac=$(grep -oP 'mac address="\K[^"]+' "$live_definition")
 	addresses=$(run_in_guest ip -4 -oneline address show scope global | awk '{print $4}')
-	ip link add link "$device" name incoming address "$mac" type macvlan mode private
-	unshare --mount bash -ec "umount --lazy /proc; ip link set incoming netns /proc/$(</mnt/images/guest.pid)/ns/net"
+	ip link add link "$device" name incoming address "$mac" netns "$all_processes/$(</mnt/images/guest.pid)/ns/net" type macvlan mode private
 	run_in_guest bash -ec "ip link delete eth0 2>/dev/null || true; ip link set incoming name eth0 up
 		[[ -z '$addresses' ]] || { ip address add '$addresses' dev eth0; ip route add default via 10.0.0.1; }"
 }

@@ -1,6 +1,7 @@
 package domainxml
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/beevik/etree"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -28,7 +31,7 @@ func (g Guest) FormatElements() (string, error) {
 // MergeInto returns the XML of a domain with the elements of FormatElements. It replaces an earlier result of its own, and keeps the rest.
 func (g Guest) MergeInto(domainXML []byte) (string, error) {
 	document := etree.NewDocument()
-	if err := document.ReadFromBytes(domainXML); err != nil {
+	if _, err := document.ReadFrom(transform.NewReader(bytes.NewReader(domainXML), unicode.BOMOverride(transform.Nop))); err != nil {
 		return "", fmt.Errorf("parse the domain's XML: %w", err)
 	}
 	domain := document.SelectElement("domain")

@@ -66,14 +66,17 @@ func parseGuest(content string) (Domain, error) {
 const validPort = `<port tenant="acme" name="web" id="31"/>`
 
 func TestParseAcceptsTypedLayout(t *testing.T) {
-	domain, err := parseGuest(validPort + "<ssh-key>\n  key one\n  key two\n</ssh-key><user-data>\n    #cloud-config\n    a:\n      b: 1\n  </user-data>")
+	const key = "ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAIAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+	domain, err := parseGuest(validPort + "<ssh-key>\n  " + key + " one\n  " + key + " two\n</ssh-key>" +
+		"<user-data>\n    #cloud-config\n    a:\n      b: 1\n  </user-data>")
 	require.NoError(t, err)
-	require.Equal(t, []string{"key one", "key two"}, domain.PublicKeys)
+	require.Equal(t, []string{key + " one", key + " two"}, domain.PublicKeys)
 	require.Equal(t, "#cloud-config\na:\n  b: 1\n", string(domain.UserData))
 }
 
 func TestParseNamesTheMistake(t *testing.T) {
 	for content, expected := range map[string]string{
+		validPort + "<ssh-key>ssh-ed25519 AAAA</ssh-key>":        "<ssh-key>",
 		validPort + "<userdata/>":                                "<userdata>",
 		validPort + "<user-data>a<b/></user-data>":               "<b>",
 		validPort + `<user-data encoding="hex">00</user-data>`:   `"hex"`,

@@ -8,17 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
+	"norvale.example/fabric/internal/vswitch/services/guestdata"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // Namespace identifies the fabric's element in a domain's metadata. It holds the format version.
 const Namespace = "urn:fabric:guest:1"
-
-// MaxUserDataSize is the limit of the metadata service.
-const MaxUserDataSize = 64 << 10
 
 // A Guest is that element.
 type Guest struct {
@@ -87,7 +84,10 @@ func (d *domainElement) parseGuest() (guest Guest, err error) {
 	if len(element.Unknown) > 0 {
 		return guest, fmt.Errorf("unknown element <%s> in %s, expected port, hostname, ssh-key or user-data", element.Unknown[0].Local, Namespace)
 	}
-	guest = Guest{Ports: element.Ports, Hostname: strings.TrimSpace(element.Hostname), PublicKeys: ParsePublicKeys(strings.Join(element.PublicKeys, "\n"))}
+	guest = Guest{Ports: element.Ports, Hostname: strings.TrimSpace(element.Hostname)}
+	if guest.PublicKeys, err = guestdata.ParsePublicKeys([]byte(strings.Join(element.PublicKeys, "\n"))); err != nil {
+		return guest, fmt.Errorf("<ssh-key>: %w", err)
+	}
 	switch userData := element.UserData; {
 	case len(userData.Children) > 0:
 		err = fmt.Errorf("<user-data> contains the element <%s>, expected text or CDATA", userData.Children[0].Local)
@@ -120,16 +120,6 @@ func (d *domainElement) checkPort(port Port) error {
 		}
 	}
 	return fmt.Errorf("no interface has the device %s of port %s: add the interface, or remove the <port> from the metadata", device, port)
-}
-
-// ParsePublicKeys returns the lines of an authorized_keys file, without comments and empty lines.
-func ParsePublicKeys(text string) (keys []string) {
-	for line := range strings.Lines(text) {
-		if key := strings.TrimSpace(line); key != "" && !strings.HasPrefix(key, "#") && !slices.Contains(keys, key) {
-			keys = append(keys, key)
-		}
-	}
-	return keys
 }
 
 // removeIndentation undoes the layout of text that starts on the line after its tag: cloud-init needs its header in the first bytes.
