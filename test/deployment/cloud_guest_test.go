@@ -23,11 +23,26 @@ func TestCloudGuestOnLibvirt(t *testing.T) {
 		t.Skip("run make test-libvirt")
 	}
 	require.NoError(t, testbed.CheckRequirements("libvirtd", "virsh", "qemu-system-x86_64", "qemu-img"))
-	followCloudGuests(t, buildPackage(t, "1.0.0"), "qemu")
+	s := followCloudGuests(t, buildPackage(t, "1.0.0"), "qemu")
+
+	// The commands of libvirt.md that only the real libvirt can check.
+	id := strings.TrimSpace(s.runScript("workstation", "fabricctl port get web -o json | jq .id"))
+	const readHostname = "jq -r .hostname /var/lib/fabric-switch/guests/*.json"
+	require.Contains(t, s.runScript("host-2", `virsh metadata web urn:fabric:guest:1 --config --key fabric --set \
+		'<guest><port tenant="shop" name="web" id="`+id+`"/><hostname>typed</hostname></guest>'
+		virsh start web; virsh managedsave web; `+readHostname), "typed")
+	s.expectBinding("host-2")
+	require.Contains(t, s.runScript("host-2", `virsh start web; virsh destroy web; scp workstation:portal-token .
+		virsh dumpxml --inactive --security-info web | fabricctl port xml web --token-file portal-token --tenant shop --domain - --hostname merged |
+			virsh define /dev/stdin
+		virsh start web; `+readHostname+`; virsh destroy web`), "merged")
+	s.expectBinding("")
+	s.runScript("workstation", "fabricctl port grant web --hosts host-1")
+	require.Contains(t, s.runScript("host-2", "! virsh start web"), `not granted to host "host-2"`)
 }
 
 // followCloudGuests takes the name of a file in testdata as its hypervisor.
-func followCloudGuests(t *testing.T, packagePath, hypervisor string) {
+func followCloudGuests(t *testing.T, packagePath, hypervisor string) *site {
 	s := newSite(t, map[string]string{
 		"controller-1": "192.0.2.1", "controller-2": "192.0.2.2", "controller-3": "192.0.2.3", "controller-4": "192.0.2.4",
 		"host-1": "192.0.2.11", "host-2": "192.0.2.12", "workstation": "192.0.2.100",
@@ -71,7 +86,7 @@ func followCloudGuests(t *testing.T, packagePath, hypervisor string) {
 			s.waitForGuestStream()
 		},
 		"Start without a controller": func(output string) {
-			require.Regexp(t, `web-1\n10\.0\.0\.20 +bastion`, output)
+			require.Regexp(t, `(?s)web-1\n10\.0\.0\.20 +bastion.*hello from user data`, output)
 			s.expectBinding("host-1")
 		},
 		"Drain a host": func(output string) {
@@ -81,6 +96,7 @@ func followCloudGuests(t *testing.T, packagePath, hypervisor string) {
 		},
 		"Stop the guest": func(string) { s.expectBinding("") },
 	})
+	return s
 }
 
 // expectBinding waits until the port is on at most one host, and has no offer.

@@ -25,7 +25,7 @@ var (
 
 // TestRequirements lets `make test` say why the other test is skipped.
 func TestRequirements(t *testing.T) {
-	err := testbed.CheckRequirements("make", "dpkg-deb", "curl", "jq", "ping", "iperf3", "ss", "bird", "sysctl", "sshd", "ssh", "dnsmasq", "udhcpc")
+	err := testbed.CheckRequirements("make", "dpkg-deb", "curl", "jq", "ping", "iperf3", "ss", "bird", "sysctl", "dropbear", "ssh", "dnsmasq", "udhcpc")
 	if err == nil {
 		err = newIsolatedCommand("mount -t proc proc /proc; mount -t tmpfs tmpfs /mnt; ip link add type bridge").Run()
 	}

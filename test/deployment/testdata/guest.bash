@@ -5,7 +5,7 @@ cd -P /var/lib/all-processes/self
 echo "${PWD##*/}" >/mnt/images/guest.pid
 cd /
 mount -t tmpfs tmpfs /run
-mkdir -p /run/{sshd,home,upper,work}
+mkdir -p /run/{home/.ssh,upper,work}
 mount -t overlay overlay -o lowerdir=/etc,upperdir=/run/upper,workdir=/run/work /etc
 rm -f /etc/resolv.conf
 touch /etc/resolv.conf
@@ -16,12 +16,12 @@ udhcpc --interface eth0 --foreground --quit --now
 metadata_url=http://169.254.169.254/openstack/latest
 curl --silent --show-error --fail --max-time 10 "$metadata_url/meta_data.json" >/run/meta_data.json
 hostname "$(jq -r .hostname /run/meta_data.json | cut -d. -f1)"
-jq -r '.public_keys[]' /run/meta_data.json >/run/authorized_keys
+jq -r '.public_keys[]' /run/meta_data.json >/run/home/.ssh/authorized_keys
 curl --silent --show-error --fail "$metadata_url/user_data" | grep -oP 'content: \K[^}]+' >/etc/greeting
 
 echo 'debian:*:1999:1999::/run/home:/bin/sh' >>/etc/passwd
-[[ -e /mnt/images/host-key ]] || ssh-keygen -q -t ed25519 -N '' -f /mnt/images/host-key
-/usr/sbin/sshd -D -e -f /dev/null -h /mnt/images/host-key -o AuthorizedKeysFile=/run/authorized_keys -o StrictModes=no &
+[[ -e /mnt/images/host-key ]] || dropbearkey -t ed25519 -f /mnt/images/host-key
+dropbear -F -E -s -r /mnt/images/host-key &
 until [[ -e /mnt/images/stop ]]; do sleep 0.05; done
 kill $!
 rm /mnt/images/stop
