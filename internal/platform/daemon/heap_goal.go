@@ -12,19 +12,23 @@ const (
 	// A burst of requests is live during fewer than recentCollectionCount collections.
 	recentCollectionCount = 6
 	// The heap may always grow by minGCPercent, and by minHeapHeadroom bytes unless that exceeds defaultGCPercent.
-	defaultGCPercent     = 100
-	minGCPercent         = 50
-	minHeapHeadroom      = 128 << 20
-	extendedHeapHeadroom = 1 << 30
+	defaultGCPercent = 100
+	minGCPercent     = 50
+	minHeapHeadroom  = 128 << 20
+	// A heap that is lastingly above largeHeapSize, or is being loaded, may grow by largeHeapHeadroom. See journal/garbage-collection.md.
+	largeHeapSize, largeHeapHeadroom = 768 << 20, 1 << 30
 )
 
 // A heapHistory holds the live bytes of the latest collections.
 type heapHistory struct{ liveSizes []int64 }
 
-// recordCollection returns the GC percentage at which the next collection ends at twice the smallest recent live heap.
+// recordCollection returns the GC percentage at which the next collection ends at twice the smallest recent live heap, unless that is large.
 func (h *heapHistory) recordCollection(liveSize int64) (gcPercent int) {
 	h.liveSizes = append(h.liveSizes[max(len(h.liveSizes)+1-recentCollectionCount, 0):], liveSize)
 	headroom := max(2*slices.Min(h.liveSizes)-liveSize, minHeapHeadroom)
+	if slices.Min(h.liveSizes) >= largeHeapSize {
+		headroom = largeHeapHeadroom
+	}
 	return int(min(max(100*headroom/max(liveSize, 1), minGCPercent), defaultGCPercent))
 }
 
@@ -59,14 +63,14 @@ func StabilizeHeapGoal() {
 	})
 }
 
-// getExtendedPercent returns the GC percentage that lets the heap grow by extendedHeapHeadroom. The runtime scales its minimum heap
+// getExtendedPercent returns the GC percentage that lets the heap grow by largeHeapHeadroom. The runtime scales its minimum heap
 // by that percentage too.
 func getExtendedPercent(liveSize int64) int {
 	const runtimeMinHeapSize = 4 << 20
-	return int(max(100*extendedHeapHeadroom/max(liveSize, runtimeMinHeapSize), minGCPercent))
+	return int(max(100*largeHeapHeadroom/max(liveSize, runtimeMinHeapSize), minGCPercent))
 }
 
-// ExtendHeapGoal lets the heap grow by extendedHeapHeadroom between collections, until resume is called. It does nothing without
+// ExtendHeapGoal lets the heap grow by largeHeapHeadroom between collections, until resume is called. It does nothing without
 // StabilizeHeapGoal.
 func ExtendHeapGoal() (resume func()) {
 	heapGoal.Lock()

@@ -25,6 +25,14 @@ func TestBurstOfRequestsDoesNotRaiseTheHeapGoal(t *testing.T) {
 	}
 }
 
+func TestLargeHeapHasAFixedHeadroom(t *testing.T) {
+	var history heapHistory
+	for _, liveMiB := range []int{1100, 1600, 2000, 1400} {
+		require.InEpsilon(t, liveMiB+1024, liveMiB*(100+history.recordCollection(int64(liveMiB)<<20))/100, 0.01)
+	}
+	require.Equal(t, minGCPercent, history.recordCollection(8<<30), "the collections' share of the CPU time must stay bounded")
+}
+
 func TestTaskRunsAfterRepeatedCollections(t *testing.T) {
 	var callCount atomic.Int32
 	runAfterCollections(func() { callCount.Add(1) })
