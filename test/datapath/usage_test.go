@@ -194,3 +194,34 @@ func TestStatusNamesEachCauseOfLostTraffic(t *testing.T) {
 	f.enforceOperations(client.Operation{Type: client.OperationHostFence, Name: f.Hosts[1].Name})
 	f.waitForProblem(g, "fenced_host", func() {})
 }
+
+func TestTenantsCountsRevealNoPortOfAPeer(t *testing.T) {
+	f := startFixture(t)
+	f.createTenant("red", "10.0.0.0/24")
+	f.createTenant("blue", "10.1.0.0/24")
+	prober := f.startGuest("red", "prober", "10.0.0.2", 0)
+	f.enforceOperations(client.Operation{Type: client.OperationPeeringCreate, Tenant: "red", A: "red/main", B: "blue/main"},
+		client.Operation{Type: client.OperationPortCreate, Tenant: "blue", Port: &client.Port{Name: "hidden", Network: "main", IP: "10.1.0.2", Host: f.Hosts[1].Name}},
+		client.Operation{Type: client.OperationRulePut, Tenant: "red", Rule: &client.Rule{
+			Name: "probe", Network: "main", Direction: client.DirectionEgress, Priority: 1, Action: client.ActionDeny,
+		}})
+	for _, ip := range []string{"10.1.0.2", "10.1.0.3"} {
+		_, err := prober.dialEcho("udp4", ip).Write(nil)
+		require.NoError(t, err)
+	}
+	token, err := f.Client.CreateToken(t.Context(), client.Token{Name: "portal", Role: client.RoleTenant, Tenant: "red"})
+	require.NoError(t, err)
+	tenant, err := f.NewClient(token)
+	require.NoError(t, err)
+	testutil.WaitUntil(t, "both drops have one reason", func() bool {
+		status, err := tenant.GetPortStatus(t.Context(), "red", "prober")
+		require.NoError(t, err)
+		require.NotRegexp(t, "egress|no_destination|host-", fmt.Sprint(status))
+		return status.Drops["not_accepted"] == 2
+	})
+	for api, expectedCount := range map[*client.Client]int{tenant: 0, f.Client: 1} {
+		hits, err := api.GetRuleHits(t.Context(), "red", "main")
+		require.NoError(t, err)
+		require.Len(t, hits.Items, expectedCount)
+	}
+}

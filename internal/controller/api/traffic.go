@@ -242,9 +242,6 @@ func (s *server) getRuleHits(r *request) (client.NetworkRuleHits, error) {
 	if err := s.chargeInAdvance(r, cost); err != nil {
 		return client.NetworkRuleHits{}, err
 	}
-	hits, err := s.RuleHits.CountHits(r.Context(), network.ID)
-	if !r.mayReadHosts() {
-		hits.UnansweredHosts = nil
-	}
+	hits, err := s.RuleHits.CountHits(r.Context(), r.actor, network.ID)
 	return hits, cmp.Or(s.checkToken(r), err)
 }

@@ -464,8 +464,10 @@ type RuleHits struct {
 	ByteCount   uint64 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// The time since the last hit.
 	AgeMilliseconds uint64 `protobuf:"varint,4,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in a separate element for an egress rule's dropped packets to ports of another tenant. They show that those ports exist.
+	RevealsPeer   bool `protobuf:"varint,5,opt,name=reveals_peer,json=revealsPeer,proto3" json:"reveals_peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RuleHits) Reset() {
@@ -524,6 +526,13 @@ func (x *RuleHits) GetAgeMilliseconds() uint64 {
 		return x.AgeMilliseconds
 	}
 	return 0
+}
+
+func (x *RuleHits) GetRevealsPeer() bool {
+	if x != nil {
+		return x.RevealsPeer
+	}
+	return false
 }
 
 // SurveyRequest asks a replica to send one request to each of its switches among host_ids.
@@ -693,13 +702,14 @@ const file_internal_wire_protocol_accounting_proto_rawDesc = "" +
 	"\tis_egress\x18\x04 \x01(\bR\bisEgress\x12)\n" +
 	"\x10age_milliseconds\x18\x05 \x01(\x04R\x0fageMilliseconds\"@\n" +
 	"\rRuleHitReport\x12/\n" +
-	"\x05rules\x18\x01 \x03(\v2\x19.fabric.protocol.RuleHitsR\x05rules\"\x90\x01\n" +
+	"\x05rules\x18\x01 \x03(\v2\x19.fabric.protocol.RuleHitsR\x05rules\"\xb3\x01\n" +
 	"\bRuleHits\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\x04R\x06ruleId\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x04R\tbyteCount\x12)\n" +
-	"\x10age_milliseconds\x18\x04 \x01(\x04R\x0fageMilliseconds\"\x92\x01\n" +
+	"\x10age_milliseconds\x18\x04 \x01(\x04R\x0fageMilliseconds\x12!\n" +
+	"\freveals_peer\x18\x05 \x01(\bR\vrevealsPeer\"\x92\x01\n" +
 	"\rSurveyRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\x05R\x04kind\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\x12\x1f\n" +

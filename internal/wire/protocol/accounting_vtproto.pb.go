@@ -431,6 +431,16 @@ func (m *RuleHits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevealsPeer {
+		i--
+		if m.RevealsPeer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.AgeMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMilliseconds))
 		i--
@@ -767,6 +777,9 @@ func (m *RuleHits) SizeVT() (n int) {
 	}
 	if m.AgeMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeMilliseconds))
+	}
+	if m.RevealsPeer {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1819,6 +1832,26 @@ func (m *RuleHits) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevealsPeer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RevealsPeer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,9 +28,9 @@ type RuleHitCounter struct {
 }
 
 type ruleHitSurvey struct {
-	// done is closed once hits is set.
-	done chan struct{}
-	hits client.NetworkRuleHits
+	// done is closed once the other fields are set.
+	done                     chan struct{}
+	operatorHits, tenantHits client.NetworkRuleHits
 }
 
 // NewRuleHitCounter returns a counter without results.
@@ -44,8 +44,8 @@ func (c *RuleHitCounter) IsCached(networkID uint64) bool {
 	return isCached
 }
 
-// CountHits returns a result whose slices the caller must not modify.
-func (c *RuleHitCounter) CountHits(ctx context.Context, networkID uint64) (client.NetworkRuleHits, error) {
+// CountHits returns a result whose slices the caller must not modify. A tenant's actor learns nothing of hosts, or of a peer's ports.
+func (c *RuleHitCounter) CountHits(ctx context.Context, actor intent.Actor, networkID uint64) (client.NetworkRuleHits, error) {
 	stored, isCached := c.surveys.LoadOrStore(networkID, &ruleHitSurvey{done: make(chan struct{})})
 	survey := stored.(*ruleHitSurvey)
 	if !isCached {
@@ -53,59 +53,76 @@ func (c *RuleHitCounter) CountHits(ctx context.Context, networkID uint64) (clien
 			defer close(survey.done)
 			var hostIDs []uint64
 			c.surveyor.replica.ReadLocal(func(state *intent.State) { hostIDs = slices.Collect(state.SpanHosts(networkID)) })
-			survey.hits = c.surveySpan(context.WithoutCancel(ctx), networkID, hostIDs)
+			survey.operatorHits, survey.tenantHits = c.surveySpan(context.WithoutCancel(ctx), networkID, hostIDs)
 			time.AfterFunc(time.Duration(len(hostIDs))*retentionPerHost, func() { c.surveys.Delete(networkID) })
 		}()
 	}
 	select {
 	case <-survey.done:
-		return survey.hits, nil
+		if actor.IsTenant() {
+			return survey.tenantHits, nil
+		}
+		return survey.operatorHits, nil
 	case <-ctx.Done():
 		return client.NetworkRuleHits{}, ctx.Err()
 	}
 }
 
-func (c *RuleHitCounter) surveySpan(ctx context.Context, networkID uint64, hostIDs []uint64) client.NetworkRuleHits {
-	source := c.surveyor.replica
-	result := client.NetworkRuleHits{Time: wallclock.Now().UTC(), Complete: true}
+// hitSums is indexed by rule id.
+type hitSums map[uint64]client.RuleHits
+
+func (s hitSums) addHits(rule *protocol.RuleHits, surveyTime time.Time) {
+	hits := s[rule.RuleId]
+	hits.PacketCount += rule.PacketCount
+	hits.ByteCount += rule.ByteCount
+	if hitTime := surveyTime.Add(-toDuration(rule.AgeMilliseconds)).Truncate(time.Second); hitTime.After(hits.LastHitTime) {
+		hits.LastHitTime = hitTime
+	}
+	s[rule.RuleId] = hits
+}
+
+// completeResult adds the sums of the rules that the network has in state.
+func (s hitSums) completeResult(result *client.NetworkRuleHits, state *intent.State, networkID uint64) {
+	if result.DefaultDenials = s[0]; len(s) == 0 || state.GetNetworkByID(networkID) == nil {
+		return
+	}
+	for rule := range state.ScanNetworkRules(networkID) {
+		if hits, hasHits := s[rule.ID]; hasHits {
+			hits.Rule = strings.Clone(rule.Name)
+			result.Items = append(result.Items, hits)
+		}
+	}
+}
+
+func (c *RuleHitCounter) surveySpan(ctx context.Context, networkID uint64, hostIDs []uint64) (operatorHits, tenantHits client.NetworkRuleHits) {
+	source, surveyTime := c.surveyor.replica, wallclock.Now().UTC()
 	bodies := c.surveyor.QuerySwitches(ctx, Survey{
 		Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_RULE_HITS, HostIDs: hostIDs, Timeout: ruleHitTimeout,
 		GetSubjectID: func(uint64) uint64 { return networkID },
 	})
-	hitsByRuleID, hosts := map[uint64]client.RuleHits{}, source.CaptureHosts()
+	operatorSums, tenantSums, hosts, isComplete := hitSums{}, hitSums{}, source.CaptureHosts(), true
+	var report protocol.RuleHitReport
 	for _, hostID := range hostIDs {
-		var report protocol.RuleHitReport
+		report.Reset()
 		if body, isAnswered := bodies[hostID]; !isAnswered || report.UnmarshalVT(body) != nil {
-			if host := hosts.GetByID(hostID); host != nil && len(result.UnansweredHosts) < maxUnansweredHostCount {
-				result.UnansweredHosts = append(result.UnansweredHosts, host.Name)
+			if host := hosts.GetByID(hostID); host != nil && len(operatorHits.UnansweredHosts) < maxUnansweredHostCount {
+				operatorHits.UnansweredHosts = append(operatorHits.UnansweredHosts, host.Name)
 			}
-			result.Complete = false
+			isComplete = false
 			continue
 		}
 		for _, rule := range report.Rules {
-			hits := hitsByRuleID[rule.RuleId]
-			hits.PacketCount += rule.PacketCount
-			hits.ByteCount += rule.ByteCount
-			if hitTime := result.Time.Add(-toDuration(rule.AgeMilliseconds)).Truncate(time.Second); hitTime.After(hits.LastHitTime) {
-				hits.LastHitTime = hitTime
+			if operatorSums.addHits(rule, surveyTime); !rule.RevealsPeer {
+				tenantSums.addHits(rule, surveyTime)
 			}
-			hitsByRuleID[rule.RuleId] = hits
 		}
 	}
-	result.DefaultDenials = hitsByRuleID[0]
-	source.ReadLocal(func(state *intent.State) {
-		if state.GetNetworkByID(networkID) == nil {
-			return
-		}
-		for rule := range state.ScanNetworkRules(networkID) {
-			if hits, hasHits := hitsByRuleID[rule.ID]; hasHits {
-				hits.Rule = strings.Clone(rule.Name)
-				result.Items = append(result.Items, hits)
-			}
-		}
-	})
-	slices.SortFunc(result.Items, func(a, b client.RuleHits) int { return strings.Compare(a.Rule, b.Rule) })
-	return result
+	for result, sums := range map[*client.NetworkRuleHits]hitSums{&operatorHits: operatorSums, &tenantHits: tenantSums} {
+		result.Time, result.Complete = surveyTime, isComplete
+		source.ReadLocal(func(state *intent.State) { sums.completeResult(result, state, networkID) })
+		slices.SortFunc(result.Items, func(a, b client.RuleHits) int { return strings.Compare(a.Rule, b.Rule) })
+	}
+	return operatorHits, tenantHits
 }
 
 func toDuration(milliseconds uint64) time.Duration {

@@ -55,10 +55,10 @@ func (s *Service) runCollector(ctx context.Context) {
 // isCollector selects the first running voter by name that is not the leader, which has the least time to spare.
 func (s *Service) isCollector() bool {
 	node, peers := s.Replica.Consensus(), s.Replica.Transport()
-	status := node.GetStatus()
-	if !status.HasQuorum || !s.IsEnabled() {
+	if !node.HasQuorum() || !s.IsEnabled() {
 		return false
 	}
+	status := node.GetStatus()
 	followers := slices.DeleteFunc(node.GetMembership().ListVoters(), func(voter consensus.Member) bool {
 		return voter.Name == status.Leader || !peers.IsResponsive(voter.Name)
 	})

@@ -79,20 +79,22 @@ func (f *Fabric) startController(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	credentials, err := pki.LoadCredentials(directory)
-	if err != nil {
-		return err
-	}
-	transport := &http.Transport{
-		DialContext: host.Dial, TLSClientConfig: &tls.Config{RootCAs: credentials.NewClientConfig().RootCAs}, ForceAttemptHTTP2: true,
-	}
-	f.Client, err = client.New(client.Config{
-		URLs: []string{f.getURL()}, Token: token, Transport: transport, RetryTimeout: commandTimeout,
-	})
-	if err != nil {
+	if f.Client, err = f.NewClient(token); err != nil {
 		return err
 	}
 	return Retry(ctx, func() error { return f.Client.CheckReady(ctx) })
+}
+
+// NewClient returns a client that dials the controller from its host.
+func (f *Fabric) NewClient(token string) (*client.Client, error) {
+	credentials, err := pki.LoadCredentials(f.getPath("controller"))
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{
+		DialContext: f.testbed.Hosts[0].Dial, TLSClientConfig: &tls.Config{RootCAs: credentials.NewClientConfig().RootCAs}, ForceAttemptHTTP2: true,
+	}
+	return client.New(client.Config{URLs: []string{f.getURL()}, Token: token, Transport: transport, RetryTimeout: commandTimeout})
 }
 
 // RunController starts the controller, with the state of its previous process.

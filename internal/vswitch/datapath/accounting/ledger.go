@@ -66,14 +66,14 @@ type Ledger struct {
 	// generation increases when an element leaves ports or rules.
 	generation uint64
 	ports      map[uint64]*portCounts
-	// rules is indexed by network id and rule id.
-	rules map[uint64]map[uint64]*timedCount
+	// rules is indexed by network id.
+	rules map[uint64]map[RuleKey]*timedCount
 	usageState
 }
 
 // Open recovers the usage records of earlier processes. It never fails: a switch with unusable files must still forward.
 func Open(config Config) *Ledger {
-	l := &Ledger{config: config, generation: 1, ports: make(map[uint64]*portCounts), rules: make(map[uint64]map[uint64]*timedCount)}
+	l := &Ledger{config: config, generation: 1, ports: make(map[uint64]*portCounts), rules: make(map[uint64]map[RuleKey]*timedCount)}
 	l.recoverRecords()
 	return l
 }
@@ -162,13 +162,13 @@ func (l *Ledger) getRule(key RuleKey) *timedCount {
 		return nil
 	}
 	if l.rules[key.NetworkID] == nil {
-		l.rules[key.NetworkID] = make(map[uint64]*timedCount)
+		l.rules[key.NetworkID] = make(map[RuleKey]*timedCount)
 	}
 	rules := l.rules[key.NetworkID]
-	if rules[key.ID] == nil {
-		rules[key.ID] = new(timedCount)
+	if rules[key] == nil {
+		rules[key] = new(timedCount)
 	}
-	return rules[key.ID]
+	return rules[key]
 }
 
 func (l *Ledger) addDrops(drops portDrops, table *flowtable.Table, now time.Duration) {
@@ -206,11 +206,11 @@ func (l *Ledger) removeDeletedRules(getTable func() *flowtable.Table) {
 	for networkID, rules := range l.rules {
 		// Under the lock, no commit has used a later table.
 		segment, ruleCount := getTable().GetSegment(networkID), len(rules)
-		for ruleID := range rules {
+		for rule := range rules {
 			if segment == nil {
-				delete(rules, ruleID)
-			} else if _, exists := segment.Get(flowtable.Key{Kind: flowtable.KindRule, ID: ruleID}); !exists && ruleID != 0 {
-				delete(rules, ruleID)
+				delete(rules, rule)
+			} else if _, exists := segment.Get(flowtable.Key{Kind: flowtable.KindRule, ID: rule.ID}); !exists && rule.ID != 0 {
+				delete(rules, rule)
 			}
 		}
 		if len(rules) < ruleCount {
@@ -255,10 +255,11 @@ func (l *Ledger) ReportRuleHits(networkID uint64) *protocol.RuleHitReport {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	report, now := new(protocol.RuleHitReport), l.config.ReadClock()
-	for ruleID, hits := range l.rules[networkID] {
+	for rule, hits := range l.rules[networkID] {
 		if hits.Packets > 0 {
 			report.Rules = append(report.Rules, &protocol.RuleHits{
-				RuleId: ruleID, PacketCount: hits.Packets, ByteCount: hits.Bytes, AgeMilliseconds: uint64((now - hits.lastTime).Milliseconds()),
+				RuleId: rule.ID, RevealsPeer: rule.RevealsPeer, PacketCount: hits.Packets, ByteCount: hits.Bytes,
+				AgeMilliseconds: uint64((now - hits.lastTime).Milliseconds()),
 			})
 		}
 	}

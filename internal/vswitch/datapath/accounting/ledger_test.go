@@ -176,7 +176,7 @@ func FuzzDamagedFilesAddNoUsage(f *testing.F) {
 
 func TestMeterFreesAnAccountAfterItsLastCount(t *testing.T) {
 	h := newHarness(t, t)
-	rule := RuleKey{networkID, 9}
+	rule := RuleKey{NetworkID: networkID, ID: 9}
 	for range 3 {
 		index := h.meter.Acquire(&AccountKey{Rules: [2]RuleKey{rule}})
 		h.meter.Release(index)

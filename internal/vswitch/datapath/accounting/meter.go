@@ -14,6 +14,8 @@ import "norvale.example/fabric/internal/wire/flowtable"
 type RuleKey struct {
 	// ID is 0 for the default action of ingress.
 	NetworkID, ID uint64
+	// RevealsPeer is as in protocol.RuleHits.
+	RevealsPeer bool
 }
 
 // An AccountKey has everything that the packets of a flow count toward.

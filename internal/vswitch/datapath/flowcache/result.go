@@ -72,7 +72,7 @@ func decide(table *flowtable.Table, key *Key, meter *accounting.Meter) (Result, 
 	result.IsToService, result.IsSourceRouted = decision.Ingress.HasPortRange, decision.IsSourceRouted
 	result.IsMigrating = source.BindingCount > 1 || destination.BindingCount > 1
 	result.setOutputs(table.HostID(), &key.Origin, destination)
-	account := newAccountKey(table.HostID(), &key.Origin, &decision, &result)
+	account := newAccountKey(table, &key.Origin, &decision, &result)
 	result.AccountIndex = meter.Acquire(&account)
 	return result, decision.Dependencies
 }
