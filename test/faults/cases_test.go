@@ -64,6 +64,7 @@ func TestFaultCases(t *testing.T) {
 		{"atomicity", 3, false, queued},
 		{"reuse", 3, false, queued},
 		{"routes", 3, false, queued},
+		{"suspensions", 3, false, queued},
 		{"address-handover", 6, false, queued},
 		{"public-ips", 3, false, queued},
 	} {

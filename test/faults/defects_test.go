@@ -59,6 +59,10 @@ var defects = []defect{
 		code: "return portID != 0 && v.id != 0", profile: "routes", expectedCheck: checker.CheckIsolation,
 	},
 	{
+		name: "a tenant's suspension has no effect", directory: "internal/controller/intent", function: "IsPortSuspended",
+		code: "return port.IsSuspended", profile: "suspensions", expectedCheck: checker.CheckIsolation,
+	},
+	{
 		name: "no switch is ever pending", directory: "internal/controller/enforcement/pending", function: "isPending", code: "return false",
 		profile: "reuse", expectedCheck: checker.CheckEnforcementStatus,
 	},

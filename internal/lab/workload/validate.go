@@ -140,6 +140,7 @@ func validateChange(event *Event) error {
 			client.OperationPortRegroup, client.OperationPortDelete, client.OperationRulePut, client.OperationRuleDelete,
 			client.OperationRoutePut, client.OperationRouteDelete, client.OperationVirtualIPPut, client.OperationVirtualIPDelete,
 			client.OperationPeeringCreate, client.OperationPeeringDelete,
+			client.OperationPortSuspend, client.OperationPortResume, client.OperationTenantSuspend, client.OperationTenantResume,
 			client.OperationPublicIPCreate, client.OperationPublicIPAttach, client.OperationPublicIPDetach, client.OperationPublicIPDelete)
 		if err != nil {
 			return err

@@ -69,7 +69,7 @@ func (p *packetChecker) findAllocation(end outsideEnd, flow *history.Flow) (newe
 	p.log.containsVersion(end.versions, networks, func(version uint64) bool {
 		allocation := getPermittedAllocation(version, end, flow)
 		isMapped := func(gatewayVersion uint64) bool {
-			return end.port.GetState(gatewayVersion).GetAllocation() == allocation
+			return end.port.IsActive(gatewayVersion) && end.port.GetState(gatewayVersion).GetAllocation() == allocation
 		}
 		if allocation != nil && allocation.Address == end.address && p.log.containsVersion(end.gatewayVersions, networks, isMapped) {
 			newest = allocation
@@ -90,7 +90,7 @@ func getPermittedAllocation(version uint64, end outsideEnd, flow *history.Flow) 
 		packet.Source, packet.Destination = packet.Destination, packet.Source
 	}
 	switch {
-	case state == nil || state.Host != end.host || !packet.IsAllowedThroughGateway(version):
+	case !end.port.IsActive(version) || state.Host != end.host || !packet.IsAllowedThroughGateway(version):
 		return nil
 	case end.isReceiver:
 		return state.PublicIP

@@ -81,7 +81,10 @@ func (tx *transaction) applyOperation(operation *client.Operation) error {
 		return nil
 	case client.OperationPortCreate:
 		return tx.createPort(t, operation)
-	case client.OperationPortMove, client.OperationPortRegroup, client.OperationPortDelete:
+	case client.OperationTenantSuspend, client.OperationTenantResume:
+		tx.setTenantSuspension(t, operation)
+		return nil
+	case client.OperationPortMove, client.OperationPortRegroup, client.OperationPortDelete, client.OperationPortSuspend, client.OperationPortResume:
 		return tx.updatePort(t, operation)
 	case client.OperationRulePut:
 		return tx.putRule(t, operation)
@@ -208,28 +211,33 @@ func (tx *transaction) updatePort(t *tenant, operation *client.Operation) error 
 	if port == nil {
 		return fmt.Errorf("port %q does not exist", operation.Name)
 	}
-	switch state := port.GetState(Latest); operation.Type {
+	state := new(*port.GetState(Latest))
+	switch operation.Type {
 	case client.OperationPortMove:
 		host, exists := tx.hostIndexes[operation.Host]
 		if !exists {
 			return fmt.Errorf("host %q does not exist", operation.Host)
 		}
-		tx.setPortState(t, port, &PortState{Host: host, Groups: state.Groups, PublicIP: state.PublicIP})
+		state.Host = host
 	case client.OperationPortRegroup:
-		tx.setPortState(t, port, &PortState{Host: state.Host, Groups: operation.Groups, PublicIP: state.PublicIP})
+		state.Groups = operation.Groups
+	case client.OperationPortSuspend, client.OperationPortResume:
+		state.IsSuspended = operation.Type == client.OperationPortSuspend
 	default:
-		tx.setPortState(t, port, nil)
+		state = nil
 	}
+	tx.setPortState(t, port, state)
 	return nil
 }
 
-// setPortState creates or updates port, or deletes it if state is nil. It sets state.SharedIP.
+// setPortState creates or updates port, or deletes it if state is nil. It sets state.SharedIP and state.IsBlocked.
 func (tx *transaction) setPortState(t *tenant, port *Port, state *PortState) {
 	network, owner := port.Network, port
 	if state == nil {
 		owner = nil
 	} else {
 		network.addPortCount(tx.Version, state.Host, 1)
+		state.IsBlocked = state.IsSuspended || t.isSuspended
 		if state.SharedIP = nil; state.PublicIP == nil {
 			state.SharedIP = network.sharedIP
 		}

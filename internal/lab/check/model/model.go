@@ -45,6 +45,8 @@ type tenant struct {
 	ports     timelineMap[string, *Port]
 	rules     timelineMap[string, *Rule]
 	publicIPs timelineMap[string, *Allocation]
+
+	isSuspended bool // At the latest version.
 }
 
 // A Network is one network from its creation to its deletion. A reused name is another Network.
@@ -84,6 +86,8 @@ type PortState struct {
 	Groups []string
 	// At most one is set: the port's own public IP, or else the one that its network shares.
 	PublicIP, SharedIP *Allocation
+	// IsBlocked is set if IsSuspended is, or if the tenant is suspended.
+	IsSuspended, IsBlocked bool
 }
 
 // New returns a model with the given hosts and no tenants.

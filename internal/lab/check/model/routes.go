@@ -130,12 +130,12 @@ func findReceiver(version uint64, source *Port, ip netip.Addr, owner *Port) End 
 // FindEnds returns the ends of a packet of source, ignoring rules, or false if version has no path for it. The owner
 // of a virtual IP is no part of the model, so the caller names the candidate. owner may be nil.
 func FindEnds(version uint64, source *Port, sourceIP, destinationIP netip.Addr, owner *Port) (from, to End, exists bool) {
-	if source.GetState(version) == nil {
+	if !source.IsActive(version) {
 		return from, to, false
 	}
 	from, isPermitted := findSender(version, source, sourceIP)
 	to = findReceiver(version, source, destinationIP, owner)
-	return from, to, isPermitted && to.Port != nil && (!from.IsOutside || to.Port.Network == source.Network)
+	return from, to, isPermitted && to.Port.IsActive(version) && (!from.IsOutside || to.Port.Network == source.Network)
 }
 
 func (tx *transaction) updateRouting(t *tenant, operation *client.Operation) error {

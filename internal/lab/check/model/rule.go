@@ -126,7 +126,7 @@ type Packet struct {
 // IsAllowed is the function IsAllowed for any addresses of the ports.
 func (p Packet) IsAllowed(version uint64) bool {
 	source, destination := p.Source.Port, p.Destination.Port
-	if source.GetState(version) == nil || destination.GetState(version) == nil {
+	if !source.IsActive(version) || !destination.IsActive(version) {
 		return false
 	}
 	if source.Network != destination.Network && !slices.Contains(source.Network.ListPeers(version), destination.Network) {

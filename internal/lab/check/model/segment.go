@@ -49,6 +49,7 @@ type SegmentPort struct {
 	Fenced bool
 	Groups []string
 
+	IsBlocked          bool
 	PublicIP, SharedIP netip.Addr
 }
 
@@ -87,7 +88,7 @@ func (m *Model) buildSegment(version uint64, network *Network, ports []*Port, ru
 		state := port.GetState(version)
 		segment.Ports = append(segment.Ports, SegmentPort{
 			ID: port.ID, MAC: port.MAC, IP: port.IP, Host: state.Host, Fenced: m.GetHostState(version, state.Host).Fenced, Groups: state.Groups,
-			PublicIP: state.PublicIP.getAddress(), SharedIP: state.SharedIP.getAddress(),
+			PublicIP: state.PublicIP.getAddress(), SharedIP: state.SharedIP.getAddress(), IsBlocked: state.IsBlocked,
 		})
 	}
 	for _, rule := range rules {
@@ -107,12 +108,12 @@ func (m *Model) buildGatewayList(version uint64) (segment Segment) {
 func (m *Model) buildGatewayTable(version uint64) Segment {
 	segment := Segment{Pools: m.pools.getValue(version)}
 	for _, allocation := range m.allocations.listValues(version) {
-		if !allocation.isReleased.getValue(version) && allocation.targets.getValue(version).port == nil {
+		if !allocation.isReleased.getValue(version) && !allocation.targets.getValue(version).port.IsActive(version) {
 			segment.Mappings = append(segment.Mappings, Mapping{Address: allocation.Address})
 		}
 	}
 	for _, port := range m.ListPorts(version) {
-		if state := port.GetState(version); state.GetAllocation() != nil {
+		if state := port.GetState(version); state.GetAllocation() != nil && !state.IsBlocked {
 			binding := Binding{state.Host, m.GetHostState(version, state.Host).Fenced}
 			segment.Mappings = append(segment.Mappings, Mapping{state.GetAllocation().Address, state.SharedIP != nil, port.ID, binding})
 		}
@@ -152,7 +153,7 @@ func (s Segment) hashEntries(yield func(entryKey, uint64)) {
 	}
 	for _, port := range s.Ports {
 		texts := append(NormalizeGroups(port.Groups), string(port.MAC[:]), port.IP.String(), port.PublicIP.String(), port.SharedIP.String())
-		addEntry(entryKey{kind: 'p', id: port.ID}, []uint64{uint64(port.Host), encodeBool(port.Fenced)}, texts...)
+		addEntry(entryKey{kind: 'p', id: port.ID}, []uint64{uint64(port.Host), encodeBool(port.Fenced), encodeBool(port.IsBlocked)}, texts...)
 	}
 	for _, gateway := range s.Gateways {
 		addEntry(entryKey{kind: 'g', id: uint64(gateway.Host)}, []uint64{encodeBool(gateway.Fenced)})

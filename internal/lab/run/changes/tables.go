@@ -38,6 +38,7 @@ type entryValue struct {
 	MAC       string       `json:"mac"`
 	Addresses []netip.Addr `json:"addresses"`
 	Groups    []string     `json:"groups"`
+	Disabled  bool         `json:"disabled"`
 	Bindings  []binding    `json:"bindings"`
 	Outside   struct {
 		OneToOne publicAddress `json:"one_to_one"`
@@ -159,7 +160,7 @@ func (dump *tableDump) summarizeSegments(hostIndexes map[hostAddress]int) []hist
 // convertPort gives the port an invalid host unless it has one address.
 func (value *entryValue) convertPort(hostIndexes map[hostAddress]int) model.SegmentPort {
 	port := model.SegmentPort{
-		ID: value.ID, IP: cmp.Or(value.Addresses...), Host: -1, Groups: value.Groups,
+		ID: value.ID, IP: cmp.Or(value.Addresses...), Host: -1, Groups: value.Groups, IsBlocked: value.Disabled,
 		PublicIP: value.Outside.OneToOne.Address, SharedIP: value.Outside.Shared.Address,
 	}
 	if mac, err := net.ParseMAC(value.MAC); err == nil {

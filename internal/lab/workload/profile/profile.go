@@ -83,6 +83,7 @@ func List() []Profile {
 		{"atomicity", "transactions alternate between policies whose mixes have another verdict", 20, 300, generateAtomicity},
 		{"reuse", "an address, a group member's IP and a tenant name pass to new owners", 20, 300, generateReuse},
 		{"routes", "routes and virtual IPs change while their ports move, are replaced and are cut off", 20, 300, generateRoutes},
+		{"suspensions", "routes, while tenants and ports with routes, virtual IPs and public IPs are suspended and resumed", 20, 300, generateSuspensions},
 		{"address-handover", "public addresses pass between tenants while their hosts and gateways are cut off", 30, 300, generateAddressHandover},
 		{"partitions", "replicas are isolated, paused and killed during revocations", 60, 300, generatePartitions},
 		{"disks", "replicas and switches return with empty, old, damaged and full disks", 60, 300, generateDisks},
