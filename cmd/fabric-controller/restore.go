@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/internal/controller"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 func newRestoreCommand(directory *string) *cobra.Command {
@@ -18,8 +19,16 @@ func newRestoreCommand(directory *string) *cobra.Command {
 	settings := addFirstReplicaFlags(command)
 	afterVersion := command.Flags().Uint64("after-version", 0,
 		"continue above this `version` of an earlier restore, which the backup does not know")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		restore, err := controller.Restore(command.Context(), *directory, *settings, arguments[0], *afterVersion)
+	authorityDirectory := command.Flags().String("authority-directory", "",
+		"`directory` with the cluster's current ca.pem and ca-key.pem, if the CA was rotated after the backup")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		var authority *pki.Authority
+		if *authorityDirectory != "" {
+			if authority, err = pki.LoadAuthority(*authorityDirectory); err != nil {
+				return err
+			}
+		}
+		restore, err := controller.Restore(command.Context(), *directory, *settings, arguments[0], *afterVersion, authority)
 		if err != nil {
 			return err
 		}

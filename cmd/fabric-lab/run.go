@@ -59,6 +59,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&config.SendsOneAtATime, "one-at-a-time", false,
 		"send each change in its own request after its tenant's previous result, instead of through the client's queue")
 	flags.BoolVar(&config.UsesTenantTokens, "tenant-tokens", false, "send each change with its tenant's token, where the operation permits that")
+	flags.BoolVar(&config.RotatesAuthority, "rotate-ca", false, "rotate the cluster's CA during the replay")
 	// It saves most of a large run's fixed time, and is off because it checks less; see journal/lab-cost.md.
 	flags.IntVar(&config.FinalTableCount, "final-tables", 0,
 		"if positive, compare only about this many final tables, and those of all hosts with a fault")

@@ -65,7 +65,7 @@ func NewCommand(defaults client.Config) *cobra.Command {
 	addGroup("Diagnosis", a.newStatusCommand(), a.newEnforcementCommand(), a.newPendingCommand(), a.newTraceCommand(),
 		a.newSearchCommand(), a.newHistoryCommand(), a.newWatchCommand(), a.newTopCommand(), a.newUsageCommand(), a.newIdentityCommand())
 	addGroup("Administration", a.newHostCommand(), a.newReplicaCommand(), a.newTokenCommand(), a.newSnapshotCommand(),
-		a.newFeatureLevelCommand(), a.newAddressPoolCommand())
+		a.newAuthorityCommand(), a.newFeatureLevelCommand(), a.newAddressPoolCommand())
 	return root
 }
 

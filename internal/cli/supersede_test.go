@@ -28,7 +28,7 @@ func (f *fixture) saveBackup() (path string) {
 func (f *fixture) restoreBackup(path string) *fixture {
 	directory := f.t.TempDir()
 	return wrapCluster(f.t, controllertest.StartFromDirectory(f.t, directory, f.Token, func(settings controller.Settings) {
-		_, err := controller.Restore(f.t.Context(), directory, settings, path, 0)
+		_, err := controller.Restore(f.t.Context(), directory, settings, path, 0, nil)
 		require.NoError(f.t, err)
 	}))
 }
@@ -177,7 +177,7 @@ func testSupersededReplicaGivesStaleBackupAfterItsPeersAddressWasReused(t *testi
 	require.NoError(t, survivor.Stop())
 	restored := *first // The fixture keeps using the former token.
 	restored.Config.Directory = t.TempDir()
-	_, err := controller.Restore(t.Context(), restored.Config.Directory, restored.Settings, path, 0)
+	_, err := controller.Restore(t.Context(), restored.Config.Directory, restored.Settings, path, 0, nil)
 	require.NoError(t, err)
 	restored.Start()
 	for range 2 { // The replica is superseded while it runs, and then starts as superseded.
@@ -290,7 +290,7 @@ func testReplicaRestoredUnderAnotherNameSupersedesItsCallers(t *testing.T) {
 	first := f.Replicas[0]
 	require.NoError(t, first.Stop())
 	first.Settings.Name, first.Config.Directory = "spare", t.TempDir()
-	_, err := controller.Restore(t.Context(), first.Config.Directory, first.Settings, path, 0)
+	_, err := controller.Restore(t.Context(), first.Config.Directory, first.Settings, path, 0, nil)
 	require.NoError(t, err)
 	first.Start()
 	for _, replica := range later {

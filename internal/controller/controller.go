@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -26,6 +25,7 @@ import (
 	"norvale.example/fabric/internal/controller/replica/diagnostics"
 	"norvale.example/fabric/internal/controller/replica/quarantine"
 	"norvale.example/fabric/internal/controller/replica/restore"
+	"norvale.example/fabric/internal/controller/replica/rotation"
 	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/controller/replica/usage"
 	"norvale.example/fabric/internal/platform/daemon"
@@ -57,8 +57,6 @@ type controller struct {
 	settings    Settings
 	authority   *pki.Authority
 	credentials *pki.Credentials
-	// authorityKeyFile is the content of the CA's key file.
-	authorityKeyFile []byte
 
 	apiListener, peerListener, switchListener, monitoringListener net.Listener
 
@@ -66,6 +64,7 @@ type controller struct {
 	restoreReporter   *restore.Reporter
 	quarantineMonitor *quarantine.Monitor
 	usage             *usage.Service
+	rotationMonitor   *rotation.Monitor
 	apiHandler        http.Handler
 	monitoringHandler http.Handler
 }
@@ -101,16 +100,18 @@ func (c *controller) loadDataDirectory() (err error) {
 	if c.authority, err = pki.LoadAuthority(c.Directory); err != nil {
 		return err
 	}
-	if c.authorityKeyFile, err = os.ReadFile(filepath.Join(c.Directory, pki.AuthorityKeyFileName)); err != nil {
-		return err
-	}
 	if c.credentials, err = pki.LoadCredentials(c.Directory); err != nil {
 		return err
 	}
 	// Peers know a replica by its certificate, so another's would displace that replica's connections.
-	subject := c.settings.getSubject()
-	if err := c.authority.CheckCredentials(c.credentials, subject.Identity); err != nil || c.credentials.HasAddresses(subject) {
+	subject := c.getSubject()
+	if err := c.authority.CheckCredentials(c.credentials, subject.Identity); err != nil {
 		return err
+	}
+	// A crash may have interrupted a step of the CA's rotation. The rotation's monitor repeats and logs a failed write.
+	_, _ = c.credentials.InstallAuthority(context.Background(), c.authority, subject)
+	if c.credentials.HasAddresses(subject) {
+		return nil
 	}
 	return c.credentials.RenewCertificate(context.Background(), c.signOwnCertificate)
 }
@@ -177,15 +178,18 @@ func (c *controller) openReplica() (err error) {
 	c.restoreReporter = restore.NewReporter(c.replica, switches, c.credentials)
 	c.monitoringHandler = monitoring.NewHandler(registry, monitoring.Check{Name: "linearizable_read", Run: c.checkReady})
 	var hostRegisterer prometheus.Registerer = registry
-	var voterTransport http.RoundTripper
+	var forwarder http.RoundTripper
 	if c.settings.IsRelay { // It learns of the other relays' acknowledgments late, so only the voters export the metrics of hosts.
-		hostRegisterer, voterTransport = nil, c.newVoterTransport()
+		hostRegisterer, forwarder = nil, &voterTransport{controller: c}
 	}
 	reader := status.NewReader(c.replica, hostRegisterer)
 	c.quarantineMonitor = quarantine.NewMonitor(c.replica, reader, hostRegisterer)
 	surveyor := diagnostics.NewSurveyor(c.replica)
 	c.usage = usage.New(usage.Config{
 		Replica: c.replica, Surveyor: surveyor, Directory: filepath.Join(c.Directory, UsageDirectoryName), Registerer: registry, Logger: c.Logger,
+	})
+	c.rotationMonitor = rotation.NewMonitor(rotation.Config{
+		Replica: c.replica, Credentials: c.credentials, Subject: c.getSubject(), Registerer: hostRegisterer, Logger: c.Logger,
 	})
 	c.apiHandler = api.NewHandler(api.Config{
 		Replica:             c.replica,
@@ -195,15 +199,14 @@ func (c *controller) openReplica() (err error) {
 		Usage:               c.usage,
 		RuleHits:            diagnostics.NewRuleHitCounter(surveyor),
 		Restore:             c.restoreReporter,
-		Authority:           c.authority,
+		Rotation:            c.rotationMonitor,
 		CertificateLifetime: c.CertificateLifetime,
 		Credentials:         c.credentials,
-		AuthorityKeyFile:    c.authorityKeyFile,
 		TenantRateLimit:     cmp.Or(c.TenantRateLimit, api.DefaultTenantRateLimit),
 		SoftwareVersion:     daemon.Version,
 		Monitoring:          c.monitoringHandler,
 		Console:             console.NewHandler(),
-		VoterTransport:      voterTransport,
+		VoterTransport:      forwarder,
 		Registerer:          registry,
 		Logger:              c.Logger,
 	})
@@ -240,6 +243,10 @@ func (c *controller) runServices(ctx context.Context) error {
 		return nil
 	})
 	services.Go(func() error {
+		c.rotationMonitor.Run(ctx)
+		return nil
+	})
+	services.Go(func() error {
 		c.maintainSeeds(ctx)
 		return nil
 	})
@@ -250,9 +257,13 @@ func (c *controller) runServices(ctx context.Context) error {
 }
 
 func (c *controller) signOwnCertificate(_ context.Context, requestPEM []byte) ([]byte, error) {
+	return c.authority.SignRequest(requestPEM, c.getSubject())
+}
+
+func (c *controller) getSubject() pki.Subject {
 	subject := c.settings.getSubject()
 	subject.Lifetime = c.CertificateLifetime
-	return c.authority.SignRequest(requestPEM, subject)
+	return subject
 }
 
 // maintainSeeds copies the voters' peer addresses into the settings file, where a replica that has lost its

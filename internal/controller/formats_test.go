@@ -119,7 +119,7 @@ func TestBackupOfEachRelease(t *testing.T) {
 func checkReleasedBackup(t *testing.T, formatVersion int) {
 	directory := t.TempDir()
 	cluster := controllertest.StartFromDirectory(t, directory, fixtures.AdministratorToken, func(settings controller.Settings) {
-		_, err := controller.Restore(t.Context(), directory, settings, filepath.Join(fixtures.ExtractFiles(t, formatVersion), "backup"), 0)
+		_, err := controller.Restore(t.Context(), directory, settings, filepath.Join(fixtures.ExtractFiles(t, formatVersion), "backup"), 0, nil)
 		require.NoError(t, err)
 	})
 	assertResourcesMatchFixture(t, fixtures.FormatName(formatVersion), cluster.Client)

@@ -54,7 +54,7 @@ func testHistoryReachesANewReplicaAndARestoredCluster(t *testing.T) {
 	defer file.Close()
 	require.NoError(t, c.Client.DownloadSnapshot(t.Context(), file, client.SnapshotOptions{}))
 	restored := controllertest.StartFromDirectory(t, directory, c.Token, func(settings controller.Settings) {
-		_, err := controller.Restore(t.Context(), directory, settings, path, 1<<51)
+		_, err := controller.Restore(t.Context(), directory, settings, path, 1<<51, nil)
 		require.NoError(t, err)
 	})
 	require.Equal(t, expected, readVersions(restored.Client))

@@ -1,12 +1,14 @@
 package controller
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"norvale.example/fabric/internal/controller/admission"
@@ -45,8 +47,25 @@ func newAPIServer(handler http.Handler) *http.Server {
 	}
 }
 
-// newVoterTransport returns the client with which a relay forwards API requests.
-func (c *controller) newVoterTransport() http.RoundTripper {
+// A voterTransport is the client with which a relay forwards API requests. No request uses a connection that other CAs have verified.
+type voterTransport struct {
+	controller   *controller
+	mutex        sync.Mutex
+	authorityPEM []byte
+	current      *http.Transport
+}
+
+func (t *voterTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	t.mutex.Lock()
+	if trusted := t.controller.credentials.GetAuthorityPEM(); !bytes.Equal(trusted, t.authorityPEM) {
+		t.authorityPEM, t.current = trusted, t.controller.newVoterTransport() // The former connections end at their idle timeout.
+	}
+	current := t.current
+	t.mutex.Unlock()
+	return current.RoundTrip(request)
+}
+
+func (c *controller) newVoterTransport() *http.Transport {
 	return &http.Transport{
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return tcp.GetNetwork(c.Network).Dial(ctx, address, tcp.DialOptions{})
@@ -59,7 +78,7 @@ func (c *controller) newVoterTransport() http.RoundTripper {
 // serveAPI serves HTTP/1.1 and HTTP/2 over TLS until ctx is done.
 func (c *controller) serveAPI(ctx context.Context) error {
 	server := newAPIServer(c.apiHandler)
-	server.TLSConfig = c.credentials.NewServerConfig(tls.NoClientCert)
+	server.TLSConfig = c.credentials.NewPublicServerConfig(tls.NoClientCert)
 	server.ErrorLog = slog.NewLogLogger(c.Logger.Handler(), slog.LevelInfo)
 	api.LimitConnections(server, admission.NewConnectionPool(maxConnectionCount, maxIdleConnectionCount))
 	defer server.Close()

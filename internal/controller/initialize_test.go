@@ -55,7 +55,7 @@ func TestRestoreAcceptsAnExpiredCA(t *testing.T) {
 		return backup.Write(file, backup.Manifest{CreatedAt: time.Now().AddDate(0, -2, 0)}, authority, intent.NewState().Snapshot())
 	})
 	require.NoError(t, err)
-	_, err = controller.Restore(t.Context(), t.TempDir(), newValidSettings(), path, 0)
+	_, err = controller.Restore(t.Context(), t.TempDir(), newValidSettings(), path, 0, nil)
 	require.NoError(t, err)
 }
 

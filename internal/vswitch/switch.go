@@ -21,6 +21,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/tablestore"
 	"norvale.example/fabric/internal/vswitch/tap"
 	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // DefaultStoredTableTimeout is the default of Config.StoredTableTimeout.
@@ -133,8 +134,15 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 	if config.Datapath.EnableTAP { // Synthetic ports have no MTU.
 		agentConfig.GetTunnelMTU, agentConfig.HasTAPDevices = packetForwarder.datapath.GetGuestMTU, tap.HasDevices
 	}
-	controlAgent = agent.New(agentConfig)
 	group, ctx := errgroup.WithContext(ctx)
+	agentConfig.FollowAuthority = func(step uint64, authorityPEM []byte, sign pki.SignFunc) error {
+		credentials, err := h.enrollment.getCredentials()
+		if err != nil {
+			return err
+		}
+		return credentials.FollowAuthority(ctx, step, authorityPEM, sign)
+	}
+	controlAgent = agent.New(agentConfig)
 	// The data path stops last, because the agent publishes to it until Run returns.
 	forwardingCtx, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error { return packetForwarder.run(forwardingCtx) })

@@ -18,6 +18,7 @@ func TestEveryOperationHasACommand(t *testing.T) {
 	require.NoError(t, err)
 	// The client builds token_create, fabric-switch enrolls, and only policy files need tenant_check. restore_confirm is another name.
 	used := []string{"OperationTokenCreate", "OperationHostEnroll", "OperationTenantCheck", "OperationRestoreConfirm"}
+	used = append(used, "OperationAuthorityStep") // POST /v1/authority commits it.
 	for _, source := range slices.DeleteFunc(sources, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
 		used = append(used, collectMatches(t, `\bclient\.(Operation[A-Z]\w+)`, ".go", "internal/cli/"+filepath.Base(source))...)
 	}

@@ -21,14 +21,14 @@ import (
 // permittedRoutes is the specification of access control, written independently of the route declarations.
 // Each key lists the initials of the permitted roles: administrator, orchestrator, read-only, tenant, join, host.
 var permittedRoutes = map[string][]string{
-	"a":     {"list_tokens", "add_replica", "remove_replica", "get_snapshot", "get_restore", "fence_former_replicas"},
+	"a":     {"list_tokens", "add_replica", "remove_replica", "get_snapshot", "get_restore", "fence_former_replicas", "advance_authority"},
 	"aj":    {"enroll_host"},
 	"aoth":  {"commit_transaction"},
 	"aorth": {"get_enforcement", "get_identity", "get_port"},
 	"aot":   {"create_session", "commit_batch"},
 	"aor": {
 		"list_hosts", "get_host", "list_host_ports", "get_host_table", "get_host_difference", "get_host_connections",
-		"get_host_counters", "get_status", "list_pending_changes", "list_latency_samples", "list_tenant_usage", "list_usage", "get_metrics",
+		"get_host_counters", "get_authority", "get_status", "list_pending_changes", "list_latency_samples", "list_tenant_usage", "list_usage", "get_metrics",
 	},
 	"aort": {
 		"get_version", "list_history", "watch_history", "trace_packet", "list_tenants", "get_tenant", "get_policy",
@@ -114,6 +114,8 @@ func (f *fixture) buildBody(routeID, tenant string) any {
 		return client.VersionList{Versions: []uint64{f.versions[tenant]}}
 	case "trace_packet":
 		return client.TraceRequest{Port: tenant + "-port", DestinationIP: "10.0.0.2", Protocol: client.ProtocolICMP}
+	case "advance_authority":
+		return client.AuthorityStep{Phase: client.AuthorityPrepared}
 	case "add_replica":
 		return client.Replica{Name: "spare", APIAddress: address + ":7443", PeerAddress: address + ":7444",
 			SwitchAddress: address + ":7445"}

@@ -63,7 +63,7 @@ func (s *server) serveSnapshot(r *request) error {
 	s.Logger.Info("backup requested", "version", snapshot.Version(), "token", r.actor.Name)
 	node := s.Replica.Consensus()
 	manifest := backup.Manifest{CreatedAt: wallclock.Now(), Members: node.GetMembers(), HighestEpoch: node.GetHighestEpoch()}
-	if err := backup.Write(downloadWriter{r}, manifest, s.Authority, snapshot); err != nil {
+	if err := backup.Write(downloadWriter{r}, manifest, s.Replica.GetAuthority(), snapshot); err != nil {
 		s.Logger.Warn("backup download failed", "error", err)
 		panic(http.ErrAbortHandler)
 	}
@@ -72,7 +72,7 @@ func (s *server) serveSnapshot(r *request) error {
 
 // prepareStaleSnapshot returns nil when the state has every commit that the replica knows, and the client may read it.
 func (s *server) prepareStaleSnapshot(r *request) error {
-	expectedProof := client.ComputeDirectoryProof(s.AuthorityKeyFile, r.getBearerToken())
+	expectedProof := client.ComputeDirectoryProof(s.Replica.GetAuthority().KeyPEM(), r.getBearerToken())
 	if !hmac.Equal([]byte(r.Header.Get(client.DirectoryProofHeader)), []byte(expectedProof)) {
 		return newProblem(intent.CodeForbidden, "without a quorum, stale=true needs read access to the replica's data directory "+
 			"(fabricctl: --data-directory), but the header %s is missing or wrong", client.DirectoryProofHeader)

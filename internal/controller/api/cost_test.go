@@ -145,7 +145,7 @@ func (f *fixture) restartWithFairQueue() *admission.FairQueue {
 	f.replica, f.handler = opened, api.NewHandler(api.Config{
 		Replica: opened, Status: status.NewReader(opened, registry), Diagnostics: switches, Restore: reporter,
 		TenantRateLimit: api.DefaultTenantRateLimit, Registerer: registry, Logger: logger,
-		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(), Authority: authority,
+		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(),
 	})
 	server := testutil.NewUnstartedServer(f.t, f.handler)
 	server.Start()

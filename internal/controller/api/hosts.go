@@ -88,7 +88,7 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	signingRequest := []byte(body.SigningRequest)
 	subject := pki.Subject{Identity: pki.Identity{Role: pki.RoleHost, Name: body.Name}, Lifetime: s.CertificateLifetime}
 	// A trial signature keeps an invalid signing request from registering the host.
-	if _, err := s.Authority.SignRequest(signingRequest, subject); err != nil {
+	if _, err := s.Replica.GetAuthority().SignRequest(signingRequest, subject); err != nil {
 		return enrollment, newFieldProblem("signing_request", "%v", err)
 	}
 	var mayEnroll bool
@@ -121,12 +121,12 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 		return enrollment, err
 	}
 	subject.ID = host.ID
-	certificate, err := s.Authority.SignRequest(signingRequest, subject)
+	certificate, err := s.Replica.GetAuthority().SignRequest(signingRequest, subject)
 	if err != nil {
 		return enrollment, err
 	}
 	s.Logger.Info("host enrolled", "host", host.Name, "host_id", host.ID, "token", r.actor.Name)
-	enrollment = client.Enrollment{HostID: host.ID, Certificate: string(certificate), Authority: string(s.Authority.CertificatePEM())}
+	enrollment = client.Enrollment{HostID: host.ID, Certificate: string(certificate), Authority: string(s.Replica.GetAuthority().CertificatePEM())}
 	enrollment.Version = committed.Version
 	enrollment.MinTableVersion = s.Replica.GetMinTableVersion(r.Context(), host, previous)
 	for _, member := range s.Replica.Consensus().GetMembers() {

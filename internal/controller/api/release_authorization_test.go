@@ -60,7 +60,7 @@ func (f *fixture) restoreWithoutLatePort(t *testing.T) {
 	s.Synchronize(version)
 	s.Close()
 	f.Cluster = controllertest.StartFromDirectory(t, directory, f.Token, func(settings controller.Settings) {
-		_, err := controller.Restore(t.Context(), directory, settings, path, 0)
+		_, err := controller.Restore(t.Context(), directory, settings, path, 0, nil)
 		require.NoError(t, err)
 	})
 	f.restartWithFairQueue()

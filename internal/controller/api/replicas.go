@@ -78,7 +78,7 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 		return client.ReplicaAdmission{}, newProblem(intent.CodeUnauthenticated,
 			"replica %q was added, but gets no credentials: %v", body.Name, err)
 	}
-	admission := client.ReplicaAdmission{Authority: string(s.Authority.CertificatePEM()), AuthorityKey: string(s.Authority.KeyPEM())}
+	admission := client.ReplicaAdmission{Authority: string(s.Replica.GetAuthority().CertificatePEM()), AuthorityKey: string(s.Replica.GetAuthority().KeyPEM())}
 	for _, member := range node.GetMembership().ListNonRelays() {
 		admission.PeerAddresses = append(admission.PeerAddresses, member.PeerAddress)
 	}

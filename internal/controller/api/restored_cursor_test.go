@@ -35,7 +35,7 @@ func testTenantWaitFailsIfRestoreDiscardedItsChanges(t *testing.T) {
 	discardedTarget := readTarget()
 
 	f.Cluster = controllertest.StartFromDirectory(t, directory, f.Token, func(settings controller.Settings) {
-		_, err := controller.Restore(t.Context(), directory, settings, path, 0)
+		_, err := controller.Restore(t.Context(), directory, settings, path, 0, nil)
 		require.NoError(t, err)
 	})
 	for _, token := range []string{f.Token, f.tokens[client.RoleTenant]} {

@@ -28,7 +28,7 @@ var (
 func (s *server) listRoutes() []route {
 	return slices.Concat(
 		s.listPolicyRoutes(), s.listBatchRoutes(), s.listTenantRoutes(), s.listHostRoutes(), s.listClusterRoutes(), s.listBackupRoutes(),
-		s.listUsageRoutes(), s.listTrafficRoutes(), s.listSearchRoutes(),
+		s.listUsageRoutes(), s.listTrafficRoutes(), s.listSearchRoutes(), s.listAuthorityRoutes(),
 	)
 }
 

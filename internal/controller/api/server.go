@@ -29,6 +29,7 @@ import (
 	"norvale.example/fabric/internal/controller/replica/diagnostics"
 	"norvale.example/fabric/internal/controller/replica/quarantine"
 	"norvale.example/fabric/internal/controller/replica/restore"
+	"norvale.example/fabric/internal/controller/replica/rotation"
 	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/controller/replica/usage"
 	"norvale.example/fabric/internal/wire/pki"
@@ -45,13 +46,11 @@ type Config struct {
 	Quarantine  *quarantine.Monitor
 	Usage       *usage.Service
 	RuleHits    *diagnostics.RuleHitCounter
-	// Authority signs the certificates of enrolling hosts.
-	Authority           *pki.Authority
+	Rotation    *rotation.Monitor
+	// CertificateLifetime is that of enrolling hosts.
 	CertificateLifetime time.Duration
 	// Credentials verify the tokens of hosts.
 	Credentials *pki.Credentials
-	// AuthorityKeyFile is the content of the CA's key file in the data directory.
-	AuthorityKeyFile []byte
 	// TenantRateLimit is the transactions per second of a tenant whose quota sets no rate.
 	TenantRateLimit int
 	// SoftwareVersion is reported in the cluster status and the OpenAPI document.
@@ -98,7 +97,7 @@ type server struct {
 func NewHandler(config Config) http.Handler {
 	s := &server{
 		Config:             config,
-		clusterID:          hex.EncodeToString(config.Authority.DeriveClusterSecret("public cluster id")[:16]),
+		clusterID:          hex.EncodeToString(config.Replica.GetAuthority().GetPublicID()),
 		peeringLimiter:     admission.RateLimiter{BurstSeconds: peeringRequestBurst / peeringRequestRate},
 		hostLimiter:        admission.RateLimiter{BurstSeconds: hostBurstSeconds},
 		fairQueue:          config.Replica.FairQueue(),

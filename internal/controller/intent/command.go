@@ -26,6 +26,8 @@ type Command struct {
 	Prune          *Prune       // If set, the other fields are ignored and the command takes no version.
 	Observation    *Observation // Like Prune, except in a result of NewInstallationCommand.
 	Reservation    *Reservation // Like Prune.
+	// AuthorityStep is the argument of an operation of type authority_step, which no request can carry.
+	AuthorityStep *AuthorityStep
 	// SessionNonce, if not empty, creates a session for Actor. It is random, so that no other history has the same session id.
 	SessionNonce string
 	Batch        *Batch
@@ -52,6 +54,8 @@ type commandBody struct {
 	SessionNonce string               `json:"session_nonce,omitzero"`
 	Batch        *Batch               `json:"batch,omitzero"`
 	Refusal      *loggedRefusal       `json:"refusal,omitzero"`
+
+	AuthorityStep *AuthorityStep `json:"authority_step,omitzero"`
 }
 
 // A loggedRefusal is a rejection that the proposer decided.
@@ -76,7 +80,8 @@ func (c *Command) encodeBody() ([]byte, error) {
 		return c.encodedBody, nil
 	}
 	// A retry must have the same hash, whatever the iteration order of its maps.
-	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation, c.Reservation, c.SessionNonce, c.Batch, c.refusal}, json.Deterministic(true))
+	body := &commandBody{c.Operations, c.Prune, c.Observation, c.Reservation, c.SessionNonce, c.Batch, c.refusal, c.AuthorityStep}
+	return json.Marshal(body, json.Deterministic(true))
 }
 
 // Encode returns the command in the log format of the committed featureLevel: a binary header and a JSON body, which may be compressed.
@@ -156,7 +161,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 	if err := json.Unmarshal(command.encodedBody, &body, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("decode command: %w", err)
 	}
-	command.Operations, command.Prune, command.Observation = body.Operations, body.Prune, body.Observation
+	command.Operations, command.Prune, command.Observation, command.AuthorityStep = body.Operations, body.Prune, body.Observation, body.AuthorityStep
 	command.Reservation, command.SessionNonce, command.Batch, command.refusal = body.Reservation, body.SessionNonce, body.Batch, body.Refusal
 	if command.IdempotencyKey != "" {
 		command.bodyHash = hashBytes(command.encodedBody)

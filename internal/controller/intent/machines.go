@@ -63,7 +63,8 @@ type Observation struct {
 	// ConfirmedAddresses have, in the table of a gateway, the allocation that the held restore has. Unless nil, they replace the earlier ones.
 	ConfirmedAddresses []AddressRange `json:"confirmed_addresses,omitzero"`
 	// UpgradedHostIDs lists hosts that were seen with a switch of Level4, or are decommissioned.
-	UpgradedHostIDs []uint64 `json:"upgraded_host_ids,omitempty"`
+	UpgradedHostIDs []uint64                 `json:"upgraded_host_ids,omitempty"`
+	Authority       *AuthorityAcknowledgment `json:"authority,omitzero"`
 }
 
 // machineState is the replicated state about machines. A copy is unaffected by later writes to the original.
@@ -143,6 +144,7 @@ func (m *machineState) applyObservation(s *State, observation *Observation) {
 	}
 	s.advanceGatewayVersion(observation.GatewayVersion)
 	s.confirmAddresses(observation.ConfirmedAddresses)
+	s.acknowledgeAuthority(observation.Authority)
 	if len(observation.UpgradedHostIDs) > 0 {
 		s.verifyHosts(observation.UpgradedHostIDs)
 	}

@@ -108,7 +108,7 @@ func captureMetadata(s *State) iter.Seq[*storedpb.Metadata] {
 	return slices.Values([]*storedpb.Metadata{{
 		Version: s.metadata.Version, LastId: s.metadata.LastID, FeatureLevel: uint32(s.metadata.FeatureLevel),
 		LastLevel1Version: s.metadata.LastLevel1Version, LastLevel1Id: s.metadata.LastLevel1ID,
-		GatewayVersion: s.metadata.GatewayVersion, UnverifiedHostIds: s.metadata.UnverifiedHostIDs,
+		GatewayVersion: s.metadata.GatewayVersion, UnverifiedHostIds: s.metadata.UnverifiedHostIDs, Authority: s.metadata.Authority.encode(),
 		ConfirmedAddresses: collection.MapSlice(s.metadata.ConfirmedAddresses, AddressRange.pack),
 		NextSweptKeyOwner:  s.keyedResults.NextSweptOwner,
 		Level1Tokens: collection.MapSlice(s.metadata.Level1Tokens, func(token level1Token) *storedpb.Level1Token {
@@ -130,7 +130,7 @@ func loadMetadata(s *State, m *storedpb.Metadata) error {
 	s.metadata = metadata{
 		Version: m.Version, LastID: m.LastId, FeatureLevel: int(m.FeatureLevel),
 		LastLevel1Version: m.LastLevel1Version, LastLevel1ID: m.LastLevel1Id,
-		GatewayVersion: m.GatewayVersion, UnverifiedHostIDs: slices.Clone(m.UnverifiedHostIds),
+		GatewayVersion: m.GatewayVersion, UnverifiedHostIDs: slices.Clone(m.UnverifiedHostIds), Authority: decodeAuthority(m.Authority),
 		ConfirmedAddresses: collection.MapSlice(m.ConfirmedAddresses, unpackAddressRange),
 		Level1Tokens: collection.MapSlice(m.Level1Tokens, func(token *storedpb.Level1Token) level1Token {
 			return level1Token{keyNamespace: token.KeyNamespace, tokenID: token.TokenId}

@@ -49,6 +49,7 @@ type metadata struct {
 	// ConfirmedAddresses is sorted, and empty unless a restore is held. It is copied on write.
 	ConfirmedAddresses []AddressRange
 	UnverifiedHostIDs  []uint64 // Sorted, and copied on write.
+	Authority          AuthorityState
 }
 
 // A State is the desired state at one version.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
@@ -25,14 +24,7 @@ func (s *State) ListUnverifiedHostIDs() []uint64 { return s.metadata.UnverifiedH
 
 // verifyHosts also drops the hosts that are decommissioned.
 func (s *State) verifyHosts(hostIDs []uint64) {
-	hostIDs = collection.SortUnique(slices.Clone(hostIDs))
-	var remaining []uint64
-	for _, hostID := range s.metadata.UnverifiedHostIDs {
-		if _, isVerified := slices.BinarySearch(hostIDs, hostID); !isVerified && s.hasHost(hostID) {
-			remaining = append(remaining, hostID)
-		}
-	}
-	s.metadata.UnverifiedHostIDs = remaining
+	s.metadata.UnverifiedHostIDs = s.listRemainingHosts(s.metadata.UnverifiedHostIDs, hostIDs)
 }
 
 // checkSwitchesUpgraded refuses feature while one of hostIDs may run a switch of release 0.3.0, unless that host is fenced.

@@ -48,6 +48,7 @@ func (r *Reconciler) serveConnection(ctx context.Context, accepted *acceptor.Con
 	s := &session{reconciler: r, timerJitter: rand.N(emptyDeltaJitter), acceptTime: time.Now()}
 	s.accepted, s.socket = accepted, newQueuedConnection(accepted.Conn)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	defer s.replaceRetirementHook(nil)
 	defer s.cancel(nil)
 	context.AfterFunc(s.ctx, func() { _ = accepted.SetReadDeadline(time.Now()) })
 
@@ -85,7 +86,7 @@ func (s *session) receiveHello() (_ *protocol.Hello, err error) {
 		return nil, fmt.Errorf("certificate has role=%q, expected %q", s.host.Role, pki.RoleHost)
 	}
 	s.shard = s.reconciler.getShard(s.host.ID)
-	s.expiryTime.Store(new(s.connection.ConnectionState().PeerCertificates[0].NotAfter))
+	s.adoptCertificate(s.connection.ConnectionState().PeerCertificates[0])
 	s.reader = framing.NewReader(s.connection, protocol.MaxMessageSize)
 	message, err := s.receiveMessage()
 	if err == nil && message.Standby != nil {

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"time"
@@ -17,7 +18,23 @@ var (
 	errCertificateExpired = errors.New("the host's certificate has expired")
 	// errStreamExpired is no rejection, because the switch may have renewed its certificate on another stream.
 	errStreamExpired = fmt.Errorf("%w: the certificate of this stream has expired", errResyncRequired)
+	errStreamRetired = fmt.Errorf("%w: the CA of this stream's certificate was retired", errResyncRequired)
 )
+
+// adoptCertificate makes the connection last until certificate expires, or its CA is retired.
+func (s *session) adoptCertificate(certificate *x509.Certificate) {
+	s.expiryTime.Store(new(certificate.NotAfter))
+	s.replaceRetirementHook(new(s.reconciler.config.Credentials.AfterRetirement(certificate, func() { s.cancel(errStreamRetired) })))
+	if s.ctx.Err() != nil { // A renewal can outlast its connection.
+		s.replaceRetirementHook(nil)
+	}
+}
+
+func (s *session) replaceRetirementHook(stop *func() bool) {
+	if previous := s.stopRetirementHook.Swap(stop); previous != nil {
+		(*previous)()
+	}
+}
 
 func (s *session) checkCertificate(now time.Time) error {
 	if expiryTime := *s.expiryTime.Load(); now.After(expiryTime) {
@@ -37,8 +54,8 @@ func (s *session) renewCertificate(request *protocol.CertificateRequest) {
 	}
 	if err != nil {
 		response.Error = err.Error()
-	} else if expiryTime, err := pki.ParseExpiryTime(response.CertificatePem); err == nil {
-		s.expiryTime.Store(&expiryTime)
+	} else if certificate, err := pki.ParseCertificate(response.CertificatePem); err == nil {
+		s.adoptCertificate(certificate)
 	}
 	s.isRenewing.Store(false)
 	s.send(&protocol.ReplicaMessage{CertificateResponse: response})

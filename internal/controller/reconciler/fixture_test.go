@@ -67,8 +67,8 @@ func newFixture(t *testing.T) *fixture {
 	}
 	credentials := protocoltest.IssueCredentials(t, authority, pki.Identity{Role: pki.RoleReplica, Name: "replica"})
 	f.reconciler = New(Config{
-		Authority: authority,
-		Source:    f, Tracker: f.tracker, TLS: credentials.NewServerConfig(tls.RequireAndVerifyClientCert), Logger: testutil.NewLogger(t),
+		Authority: authority, Credentials: credentials,
+		Source: f, Tracker: f.tracker, TLS: credentials.NewServerConfig(tls.RequireAndVerifyClientCert), Logger: testutil.NewLogger(t),
 	})
 	var serving sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())

@@ -105,13 +105,15 @@ type Source interface {
 
 // Config holds the dependencies of a Reconciler.
 type Config struct {
-	Source     Source
-	Tracker    *enforcement.Tracker
-	TLS        *tls.Config
-	Authority  *pki.Authority
-	Registerer prometheus.Registerer
-	Logger     *slog.Logger
-	Process    acceptor.Process
+	Source  Source
+	Tracker *enforcement.Tracker
+	TLS     *tls.Config
+	// Credentials are those of TLS.
+	Credentials *pki.Credentials
+	Authority   *pki.Authority
+	Registerer  prometheus.Registerer
+	Logger      *slog.Logger
+	Process     acceptor.Process
 }
 
 // A Reconciler serves switch streams.

@@ -60,7 +60,8 @@ type session struct {
 
 	isRenewing, isProbing, isRejected atomic.Bool
 	diagnostics                       diagnosticTable
-	expiryTime                        atomic.Pointer[time.Time] // Of the handshake's certificate, or of the last one that this stream renewed.
+	expiryTime                        atomic.Pointer[time.Time]   // Of the handshake's certificate, or of the last one that this stream renewed.
+	stopRetirementHook                atomic.Pointer[func() bool] // Of the same certificate.
 
 	sentReplicaList  atomic.Pointer[protocol.ReplicaList]
 	replicaListMutex sync.Mutex // Keeps an older list from being sent after a newer one.

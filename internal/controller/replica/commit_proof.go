@@ -5,10 +5,13 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -78,27 +81,44 @@ func (r *Replica) isFromLaterRestore(commitProof []byte) bool {
 }
 
 type commitProofCodec struct {
-	mutex sync.Mutex
-	// A proof with clusterMAC is authentic in one cluster only. Below feature level 4 replicas use authorityMAC, whose key all
-	// clusters with the same imported CA have.
-	clusterMAC, authorityMAC hash.Hash
+	mutex     sync.Mutex
+	authority *pki.Authority
+	keys      atomic.Pointer[commitProofKeys]
 	// observed is the last position that consensus has taken from an unauthenticated sender.
 	observed consensus.Position
 }
 
+// commitProofKeys has one MAC in each list for each CA that is trusted at a step of the rotation. The first ones sign.
+type commitProofKeys struct {
+	step uint64
+	// A proof with one of clusterMACs is authentic in one cluster only. Below feature level 4 replicas use authorityMACs, whose keys
+	// all clusters with the same imported CA have.
+	clusterMACs, authorityMACs []hash.Hash
+}
+
 func newCommitProofCodec(authority *pki.Authority) *commitProofCodec {
+	return &commitProofCodec{authority: authority}
+}
+
+func (c *commitProofCodec) getKeys() *commitProofKeys {
 	const purpose = "witness"
-	return &commitProofCodec{
-		clusterMAC:   hmac.New(sha256.New, authority.DeriveClusterSecret(purpose)),
-		authorityMAC: hmac.New(sha256.New, authority.DeriveSecret(purpose)),
+	step, _ := c.authority.GetStep()
+	keys := c.keys.Load()
+	if keys == nil || keys.step != step {
+		newMAC := func(secret []byte) hash.Hash { return hmac.New(sha256.New, secret) }
+		keys = &commitProofKeys{
+			step, collection.MapSlice(c.authority.DeriveClusterSecrets(purpose), newMAC), collection.MapSlice(c.authority.DeriveSecrets(purpose), newMAC),
+		}
+		c.keys.Store(keys)
 	}
+	return keys
 }
 
 func (c *commitProofCodec) encodeClaim(claim commitProofClaim, hasLevel4 bool) []byte {
 	if hasLevel4 {
-		return c.signClaim(claim, c.clusterMAC)
+		return c.signClaim(claim, c.getKeys().clusterMACs[0])
 	}
-	return c.signClaim(claim, c.authorityMAC)
+	return c.signClaim(claim, c.getKeys().authorityMACs[0])
 }
 
 func (c *commitProofCodec) signClaim(claim commitProofClaim, mac hash.Hash) []byte {
@@ -126,11 +146,15 @@ func (c *commitProofCodec) decodeClaim(commitProof []byte) (claim commitProofCla
 	}
 	position := consensus.Position{Epoch: fields[0], Term: fields[1], Index: fields[2]}
 	claim = commitProofClaim{position, fields[3], intent.VersionHash(fields[4])}
-	return claim, c.isFromThisCluster(claim, commitProof) || hmac.Equal(commitProof, c.signClaim(claim, c.authorityMAC))
+	return claim, c.isFromThisCluster(claim, commitProof) || c.isSignedByAny(claim, commitProof, c.getKeys().authorityMACs)
 }
 
 func (c *commitProofCodec) isFromThisCluster(claim commitProofClaim, commitProof []byte) bool {
-	return hmac.Equal(commitProof, c.signClaim(claim, c.clusterMAC))
+	return c.isSignedByAny(claim, commitProof, c.getKeys().clusterMACs)
+}
+
+func (c *commitProofCodec) isSignedByAny(claim commitProofClaim, commitProof []byte, macs []hash.Hash) bool {
+	return slices.ContainsFunc(macs, func(mac hash.Hash) bool { return hmac.Equal(commitProof, c.signClaim(claim, mac)) })
 }
 
 // observeUnauthenticated implements acceptor.Replica.ObserveCommitProof. It calls observe, which takes the lock of Raft, only for a

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
+	"hash"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,11 @@ import (
 )
 
 func FuzzDecodeCommitProof(f *testing.F) {
-	codec := &commitProofCodec{clusterMAC: hmac.New(sha256.New, []byte("cluster")), authorityMAC: hmac.New(sha256.New, []byte("secret"))}
+	authority, err := pki.NewAuthority()
+	require.NoError(f, err)
+	codec := newCommitProofCodec(authority)
+	// Every worker process must have the same keys.
+	codec.keys.Store(&commitProofKeys{0, []hash.Hash{hmac.New(sha256.New, []byte("cluster"))}, []hash.Hash{hmac.New(sha256.New, []byte("secret"))}})
 	position := consensus.Position{Epoch: 1, Term: 2, Index: 3}
 	claims := map[string]commitProofClaim{}
 	for index, claim := range []commitProofClaim{{Position: position}, {position, 4, 5}, {position, 4, 5}} {
@@ -61,4 +66,24 @@ func TestOnlyAProofOfThisClusterCountsWithoutACertificate(t *testing.T) {
 
 	codec := newCommitProofCodec(generated)
 	require.Equal(t, codec.encodeClaim(claim, false), codec.encodeClaim(claim, true))
+}
+
+func TestCommitProofsOutlastEachStepOfARotationButNotTheirKey(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	lagging, err := pki.ParseAuthority(authority.CertificatePEM(), authority.KeyPEM())
+	require.NoError(t, err)
+	ahead, behind := newCommitProofCodec(authority), newCommitProofCodec(lagging)
+	claim := commitProofClaim{consensus.Position{Term: 2, Index: 3}, 4, 5}
+	original := ahead.encodeClaim(claim, true)
+	for _, phase := range []pki.Phase{pki.PhasePrepared, pki.PhaseReissued, pki.PhaseSteady} {
+		keys, err := authority.BuildNextStep(phase, nil)
+		require.NoError(t, err)
+		require.NoError(t, authority.Advance(keys))
+		require.True(t, ahead.isFromThisCluster(claim, behind.encodeClaim(claim, true)), phase)
+		require.True(t, behind.isFromThisCluster(claim, ahead.encodeClaim(claim, true)), phase)
+		_, isAuthentic := ahead.decodeClaim(original)
+		require.Equal(t, phase != pki.PhaseSteady, isAuthentic, phase)
+		require.NoError(t, lagging.Advance(keys))
+	}
 }

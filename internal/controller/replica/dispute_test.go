@@ -23,7 +23,7 @@ import (
 func startAPIServer(t *testing.T, opened *testReplica, config replica.Config) *httptest.Server {
 	server := testutil.NewUnstartedServer(t, api.NewHandler(api.Config{
 		Replica: opened.Replica, Status: opened.Reader, Diagnostics: opened.Client, Restore: opened.Reporter,
-		Authority: config.Authority, Registerer: prometheus.NewRegistry(), Logger: config.Logger,
+		Registerer: prometheus.NewRegistry(), Logger: config.Logger,
 		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(),
 	}))
 	api.LimitConnections(server.Config, admission.NewConnectionPool(100, 100))
@@ -95,8 +95,9 @@ func TestDisputedReplicaGivesAStaleBackup(t *testing.T) {
 
 func testDisputedReplicaGivesAStaleBackup(t *testing.T) {
 	var server *httptest.Server
+	var keyPEM []byte
 	causeDispute := startReplicaPair(t, "secret", func(opened *testReplica, config replica.Config) {
-		server = startAPIServer(t, opened, config)
+		server, keyPEM = startAPIServer(t, opened, config), config.Authority.KeyPEM()
 	})
 	requestBackup := func(proof string) (statusCode int) {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+"/v1/snapshot?stale=true", nil)
@@ -114,7 +115,7 @@ func testDisputedReplicaGivesAStaleBackup(t *testing.T) {
 
 	causeDispute()
 	assert.Equal(t, http.StatusForbidden, requestBackup(""))
-	assert.Equal(t, http.StatusOK, requestBackup(client.ComputeDirectoryProof(nil, "secret")))
+	assert.Equal(t, http.StatusOK, requestBackup(client.ComputeDirectoryProof(keyPEM, "secret")))
 }
 
 // startReplicaPair runs two replicas that have an administrator token with secret. It passes the first to beforeRun.

@@ -123,7 +123,7 @@ func Open(config Config) (*Replica, error) {
 	r.history = r.newHistoryStore()
 	r.reconciler = reconciler.New(reconciler.Config{
 		Source: targetSource{r}, Tracker: r.tracker, Authority: config.Authority,
-		TLS:        config.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert),
+		TLS: config.Credentials.NewPublicServerConfig(tls.RequireAndVerifyClientCert), Credentials: config.Credentials,
 		Registerer: config.Registerer, Logger: config.Logger,
 		Process: acceptor.Process{
 			GetDescriptorLimit: config.GetDescriptorLimit, IsStarting: r.isStarting, HasRelays: r.hasRunningRelay,

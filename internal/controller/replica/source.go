@@ -205,5 +205,5 @@ func (s targetSource) RenewCertificate(ctx context.Context, host pki.Identity, r
 	if err != nil {
 		return nil, err
 	}
-	return s.config.Authority.SignRequest(requestPEM, pki.Subject{Identity: host, Lifetime: s.config.CertificateLifetime})
+	return s.GetAuthority().SignRequest(requestPEM, pki.Subject{Identity: host, Lifetime: s.config.CertificateLifetime})
 }

@@ -18,6 +18,7 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/injection"
 	"norvale.example/fabric/internal/lab/cluster/partition"
 	"norvale.example/fabric/internal/lab/cluster/process"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 const (
@@ -37,6 +38,8 @@ type Cluster struct {
 	// Token is an administrator token, and Client uses it with all replicas.
 	Token, CAFile string
 	Client        *client.Client
+	// NextAuthority is nil without Config.PreparesRotation.
+	NextAuthority *pki.Authority
 	// TunnelChannel holds every Switch.TunnelEndpoint.
 	TunnelChannel *partition.Channel
 

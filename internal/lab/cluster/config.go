@@ -63,6 +63,8 @@ type Config struct {
 	ReplicaCount int
 	RelayCount   int
 	Hosts        []HostConfig
+	// PreparesRotation sets Cluster.NextAuthority, and adds it to Cluster.CAFile.
+	PreparesRotation bool
 	// ReplicaArguments and SwitchArguments are appended to the daemons' run commands.
 	ReplicaArguments, SwitchArguments []string
 	// SwitchNiceIncrement lowers the switches' scheduling priority; see process.Scheduling.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/backup"
@@ -43,7 +44,19 @@ func (cluster *Cluster) shareSecrets(ctx context.Context) error {
 		return err
 	}
 	cluster.Token, cluster.CAFile = shared.Token, filepath.Join(cluster.getSecretDirectory(), pki.AuthorityFileName)
-	return durable.WriteFile(cluster.GetTokenFile(), []byte(shared.Token+"\n"), 0o600)
+	if cluster.config.PreparesRotation {
+		err = cluster.prepareRotation(authority)
+	}
+	return errors.Join(err, durable.WriteFile(cluster.GetTokenFile(), []byte(shared.Token+"\n"), 0o600))
+}
+
+// prepareRotation makes the API clients trust the next CA from the start, because they read their CA file only once.
+func (cluster *Cluster) prepareRotation(current *pki.Authority) (err error) {
+	if cluster.NextAuthority, err = pki.NewNamedAuthority("fabric lab next authority"); err != nil {
+		return err
+	}
+	cluster.CAFile = filepath.Join(cluster.getSecretDirectory(), "both-ca.pem")
+	return durable.WriteFile(cluster.CAFile, slices.Concat(current.CertificatePEM(), cluster.NextAuthority.CertificatePEM()), 0o644)
 }
 
 func (cluster *Cluster) loadOrCreateSecrets() (secrets, error) {

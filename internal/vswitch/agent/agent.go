@@ -118,6 +118,8 @@ type Config struct {
 	// Prober and Accountant are optional.
 	Prober     protocol.Prober
 	Accountant protocol.Accountant
+	// FollowAuthority, if set, answers a request of the kind AUTHORITY. It may call sign.
+	FollowAuthority func(step uint64, authorityPEM []byte, sign pki.SignFunc) error
 	// HandleGrant receives the answers to RequestGrant.
 	HandleGrant func(portID uint64, grant pki.Grant)
 	// ConfirmGrantee receives the answers to CheckGrantee.

@@ -33,6 +33,10 @@ func (a *Agent) answerDiagnosticRequest(table *flowtable.Table, commitProof []by
 		response.Body, err = protocol.AnswerAccountingRequest(table, request, a.config.Accountant)
 	case protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS:
 		response.ProcessId, response.SequenceNumber = a.processID, a.processResponseCount.Add(1)
+	case protocol.DiagnosticKind_DIAGNOSTIC_KIND_AUTHORITY:
+		if err = errors.ErrUnsupported; a.config.FollowAuthority != nil {
+			err = a.config.FollowAuthority(request.SubjectId, request.AuthorityPem, a.SignCertificate)
+		}
 	default:
 		err = fmt.Errorf("unsupported diagnostic kind %d", request.Kind)
 	}

@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"net/url"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"norvale.example/fabric/internal/platform/wallclock"
@@ -29,14 +30,19 @@ const (
 	maxClockSkew = 7 * 24 * time.Hour
 )
 
-// Authority is the cluster certificate authority. Every replica holds it.
-type Authority struct {
+// generatedName is the common name of a generated CA.
+const generatedName = "fabric cluster authority"
+
+// Authority is the cluster certificate authority. Every replica holds it. It is safe for concurrent use.
+type Authority struct{ keyring atomic.Pointer[keyring] }
+
+// An issuer is one CA.
+type issuer struct {
 	certificate    *x509.Certificate
 	key            *ecdsa.PrivateKey
 	keyScalar      []byte
-	certificatePEM []byte
-	keyPEM         []byte
-	clusterID      string
+	certificatePEM []byte // With its chain.
+	plainKeyPEM    []byte
 }
 
 // Subject describes a certificate to issue.
@@ -49,12 +55,15 @@ type Subject struct {
 }
 
 // NewAuthority generates the authority of a new cluster.
-func NewAuthority() (*Authority, error) {
+func NewAuthority() (*Authority, error) { return NewNamedAuthority(generatedName) }
+
+// NewNamedAuthority is NewAuthority for a CA that can follow another, whose subject must differ.
+func NewNamedAuthority(commonName string) (*Authority, error) {
 	key, keyPEM, err := generateKey()
 	if err != nil {
 		return nil, err
 	}
-	template := newTemplate("fabric cluster authority", authorityLifetime)
+	template := newTemplate(commonName, authorityLifetime)
 	// The authority is never renewed, so it must be valid even if a clock that is far ahead creates it.
 	template.NotBefore = time.Unix(0, 0)
 	template.KeyUsage = x509.KeyUsageCertSign
@@ -69,25 +78,30 @@ func NewAuthority() (*Authority, error) {
 
 // ParseAuthority is the inverse of CertificatePEM and KeyPEM.
 func ParseAuthority(certificatePEM, keyPEM []byte) (*Authority, error) {
-	pair, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	parsed, err := parseKeyring(certificatePEM, keyPEM)
 	if err != nil {
 		return nil, fmt.Errorf("parse authority: %w", err)
+	}
+	authority := new(Authority)
+	authority.keyring.Store(parsed)
+	return authority, nil
+}
+
+func parseIssuer(certificatePEM, keyPEM []byte) (*issuer, error) {
+	pair, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	if err != nil {
+		return nil, err
 	}
 	key, isECDSA := pair.PrivateKey.(*ecdsa.PrivateKey)
 	if !isECDSA || !pair.Leaf.IsCA {
-		return nil, fmt.Errorf("parse authority: certificate %q is not an ECDSA CA certificate", pair.Leaf.Subject)
-	}
-	keyScalar, err := key.Bytes()
-	if err != nil {
-		return nil, fmt.Errorf("parse authority: %w", err)
+		return nil, fmt.Errorf("certificate %q is not an ECDSA CA certificate", pair.Leaf.Subject)
 	}
 	if err := checkSelfSignature(pair.Leaf); err != nil {
-		return nil, fmt.Errorf("parse authority: %s is damaged: %w", AuthorityFileName, err)
+		return nil, fmt.Errorf("%s is damaged: %w", AuthorityFileName, err)
 	}
-	return &Authority{
-		certificate: pair.Leaf, key: key, keyScalar: keyScalar,
-		certificatePEM: extractCertificates(certificatePEM), keyPEM: keyPEM, clusterID: parseClusterID(keyPEM),
-	}, nil
+	keyScalar, scalarErr := key.Bytes()
+	encodedKey, encodingErr := x509.MarshalPKCS8PrivateKey(key)
+	return &issuer{pair.Leaf, key, keyScalar, extractCertificates(certificatePEM), encodePEM("PRIVATE KEY", encodedKey)}, cmp.Or(scalarErr, encodingErr)
 }
 
 // checkSelfSignature accepts any intermediate CA, whose issuer's key is unknown.
@@ -99,27 +113,43 @@ func checkSelfSignature(certificate *x509.Certificate) error {
 	return certificate.CheckSignature(certificate.SignatureAlgorithm, certificate.RawTBSCertificate, certificate.Signature)
 }
 
-// CertificatePEM returns the certificate that nodes and API clients trust, and its chain. It never contains a key.
-func (authority *Authority) CertificatePEM() []byte { return authority.certificatePEM }
+// CertificatePEM returns the certificates that nodes and API clients trust, with their chains. It never contains a key.
+func (authority *Authority) CertificatePEM() []byte { return authority.keyring.Load().trustPEM }
 
-// KeyPEM returns the authority's private key and its cluster id, if any.
-func (authority *Authority) KeyPEM() []byte { return authority.keyPEM }
+// KeyPEM returns the authority's private key, and its cluster id and rotation, if any.
+func (authority *Authority) KeyPEM() []byte { return authority.keyring.Load().keyPEM }
 
-// DeriveSecret returns a 32-byte secret for purpose that is equal on all replicas.
-func (authority *Authority) DeriveSecret(purpose string) []byte {
-	mac := hmac.New(sha256.New, authority.keyScalar)
+// GetPublicID returns 16 bytes that identify the cluster. They are no secret, and outlast a restore and a rotation.
+func (authority *Authority) GetPublicID() []byte { return authority.keyring.Load().publicID }
+
+func (i *issuer) deriveSecret(purpose string) []byte {
+	mac := hmac.New(sha256.New, i.keyScalar)
 	mac.Write([]byte(purpose))
 	return mac.Sum(nil)
 }
 
-// DeriveClusterSecret is DeriveSecret, but differs between the clusters that share an imported CA. For a generated authority the
+// DeriveSecrets returns a 32-byte secret for purpose from each trusted CA. Use the first, and accept all: another replica may be one
+// step of a rotation ahead or behind.
+func (authority *Authority) DeriveSecrets(purpose string) (secrets [][]byte) {
+	for _, listed := range authority.keyring.Load().listIssuers() {
+		secrets = append(secrets, listed.deriveSecret(purpose))
+	}
+	return secrets
+}
+
+// DeriveClusterSecrets is DeriveSecrets, but differs between the clusters that share an imported CA. For a generated authority the
 // two are equal.
-func (authority *Authority) DeriveClusterSecret(purpose string) []byte {
-	return authority.DeriveSecret(purpose + authority.clusterID)
+func (authority *Authority) DeriveClusterSecrets(purpose string) [][]byte {
+	return authority.DeriveSecrets(purpose + authority.keyring.Load().clusterID)
 }
 
 // SignRequest issues a certificate for subject with the public key of requestPEM.
 func (authority *Authority) SignRequest(requestPEM []byte, subject Subject) (certificatePEM []byte, err error) {
+	k := authority.keyring.Load()
+	return k.signRequest(k.issuer, requestPEM, subject)
+}
+
+func (k *keyring) signRequest(signer *issuer, requestPEM []byte, subject Subject) (certificatePEM []byte, err error) {
 	request, err := parseSigningRequest(requestPEM)
 	if err != nil {
 		return nil, err
@@ -128,11 +158,15 @@ func (authority *Authority) SignRequest(requestPEM []byte, subject Subject) (cer
 	if _, err := parseIdentity(template); err != nil {
 		return nil, err
 	}
-	if template.NotAfter.After(authority.certificate.NotAfter) {
-		template.NotAfter = authority.certificate.NotAfter // The certificate is unusable from then on, and its expiry is monitored.
+	if template.NotAfter.After(signer.certificate.NotAfter) {
+		template.NotAfter = signer.certificate.NotAfter // The certificate is unusable from then on, and its expiry is monitored.
 	}
-	parent := authority.addClusterID(template, subject.Role)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, request.PublicKey, authority.key)
+	template.Subject.SerialNumber = k.clusterID
+	parent := *signer.certificate
+	if subject.Role == RoleHost {
+		parent.SubjectKeyId = k.hostKeyID
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, &parent, request.PublicKey, signer.key)
 	if err != nil {
 		return nil, fmt.Errorf("sign certificate of %s %q: %w", subject.Role, subject.Name, err)
 	}
@@ -145,7 +179,8 @@ func (authority *Authority) CheckCredentials(credentials *Credentials, expected 
 	if actual := credentials.identity; actual != expected {
 		return fmt.Errorf("%s belongs to %s %q, expected %s %q", path, actual.Role, actual.Name, expected.Role, expected.Name)
 	}
-	certificate, issuer := credentials.GetCertificate(), authority.certificate
+	certificate, k := credentials.GetCertificate(), authority.keyring.Load()
+	issuer := k.findIssuer(certificate).certificate
 	if err := certificate.CheckSignatureFrom(issuer); err != nil {
 		return fmt.Errorf("%s is damaged or belongs to another cluster: %w", path, err)
 	}
@@ -154,7 +189,7 @@ func (authority *Authority) CheckCredentials(credentials *Credentials, expected 
 		return fmt.Errorf("%s is damaged: it has subject %q and key identifier %x, but %s was issued by %q and %x",
 			AuthorityFileName, issuer.Subject, issuer.SubjectKeyId, path, certificate.Issuer, certificate.AuthorityKeyId)
 	}
-	if err := checkClusterID(certificate, authority.clusterID); err != nil {
+	if err := checkClusterID(certificate, k.clusterID); err != nil {
 		return fmt.Errorf("%s is damaged or %s belongs to another cluster: %w", AuthorityKeyFileName, path, err)
 	}
 	return nil
@@ -162,20 +197,25 @@ func (authority *Authority) CheckCredentials(credentials *Credentials, expected 
 
 // CheckUsable returns an error if nodes would now refuse the authority's certificate for subject, a replica, because of its validity period or constraints.
 func (authority *Authority) CheckUsable(subject Subject) error {
-	bundle, err := authority.Issue(subject)
+	k := authority.keyring.Load()
+	return k.checkUsable(k.issuer, subject)
+}
+
+func (k *keyring) checkUsable(signer *issuer, subject Subject) error {
+	bundle, err := k.issue(signer, subject)
 	if err != nil {
 		return err
 	}
-	certificate, err := parseCertificate(bundle.CertificatePEM)
+	certificate, err := ParseCertificate(bundle.CertificatePEM)
 	if err != nil {
 		return err
 	}
 	options := x509.VerifyOptions{Roots: x509.NewCertPool(), CurrentTime: wallclock.Now(), DNSName: ServerName}
-	options.Roots.AddCert(authority.certificate)
+	options.Roots.AddCert(signer.certificate)
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options.KeyUsages = []x509.ExtKeyUsage{usage}
 		if _, err := certificate.Verify(options); err != nil {
-			return fmt.Errorf("the CA %q in %s cannot issue a valid certificate: %w", authority.certificate.Subject, AuthorityFileName, err)
+			return fmt.Errorf("the CA %q in %s cannot issue a valid certificate: %w", signer.certificate.Subject, AuthorityFileName, err)
 		}
 	}
 	return nil
@@ -183,15 +223,20 @@ func (authority *Authority) CheckUsable(subject Subject) error {
 
 // Issue generates a private key and a certificate for subject.
 func (authority *Authority) Issue(subject Subject) (Bundle, error) {
+	k := authority.keyring.Load()
+	return k.issue(k.issuer, subject)
+}
+
+func (k *keyring) issue(signer *issuer, subject Subject) (Bundle, error) {
 	keyPEM, requestPEM, err := NewSigningRequest()
 	if err != nil {
 		return Bundle{}, err
 	}
-	certificatePEM, err := authority.SignRequest(requestPEM, subject)
+	certificatePEM, err := k.signRequest(signer, requestPEM, subject)
 	if err != nil {
 		return Bundle{}, err
 	}
-	return Bundle{AuthorityPEM: authority.certificatePEM, CertificatePEM: certificatePEM, KeyPEM: keyPEM}, nil
+	return Bundle{AuthorityPEM: k.trustPEM, CertificatePEM: certificatePEM, KeyPEM: keyPEM}, nil
 }
 
 func (subject Subject) buildTemplate() *x509.Certificate {

@@ -19,7 +19,7 @@ func createIntermediate(t *testing.T, lifetime time.Duration) *Authority {
 	require.NoError(t, err)
 	template := newTemplate("intermediate", lifetime)
 	template.IsCA, template.KeyUsage = true, x509.KeyUsageCertSign
-	certificate, err := x509.CreateCertificate(rand.Reader, template, root.certificate, key.Public(), root.key)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, root.keyring.Load().certificate, key.Public(), root.keyring.Load().key)
 	require.NoError(t, err)
 	authority, err := ParseAuthority(encodePEM("CERTIFICATE", certificate), keyPEM)
 	require.NoError(t, err)
@@ -28,16 +28,16 @@ func createIntermediate(t *testing.T, lifetime time.Duration) *Authority {
 
 func TestCertificateEndsWithItsAuthority(t *testing.T) {
 	authority := createIntermediate(t, DefaultLifetime/2)
-	require.Equal(t, authority.certificate.NotAfter, issueCredentials(t, authority, hostSubject).GetCertificate().NotAfter)
+	require.Equal(t, authority.keyring.Load().certificate.NotAfter, issueCredentials(t, authority, hostSubject).GetCertificate().NotAfter)
 }
 
 func TestDamagedKeyIdentifierIsRefused(t *testing.T) {
 	for _, intact := range []*Authority{createAuthority(t), createIntermediate(t, authorityLifetime)} {
 		replica := issueCredentials(t, intact, replicaSubject)
 		require.NoError(t, intact.CheckCredentials(replica, replicaSubject.Identity))
-		encoded := bytes.Clone(intact.certificate.Raw)
-		encoded[bytes.Index(encoded, intact.certificate.SubjectKeyId)] ^= 1
-		damaged, err := ParseAuthority(encodePEM("CERTIFICATE", encoded), intact.keyPEM)
+		encoded := bytes.Clone(intact.keyring.Load().certificate.Raw)
+		encoded[bytes.Index(encoded, intact.keyring.Load().certificate.SubjectKeyId)] ^= 1
+		damaged, err := ParseAuthority(encodePEM("CERTIFICATE", encoded), intact.KeyPEM())
 		if err == nil {
 			err = damaged.CheckCredentials(replica, replicaSubject.Identity)
 		}
@@ -48,8 +48,8 @@ func TestDamagedKeyIdentifierIsRefused(t *testing.T) {
 func TestDamagedExpiryOfTheAuthorityIsRefused(t *testing.T) {
 	intact := createAuthority(t)
 	directory := issueCredentials(t, intact, replicaSubject).directory
-	encoded := bytes.Clone(intact.certificate.Raw)
-	encoded[bytes.Index(encoded, []byte(intact.certificate.NotAfter.UTC().Format("060102150405Z")))] = '1'
+	encoded := bytes.Clone(intact.keyring.Load().certificate.Raw)
+	encoded[bytes.Index(encoded, []byte(intact.keyring.Load().certificate.NotAfter.UTC().Format("060102150405Z")))] = '1'
 	require.NoError(t, os.WriteFile(filepath.Join(directory, AuthorityFileName), encodePEM("CERTIFICATE", encoded), 0o600))
 	credentials, err := LoadCredentials(directory)
 	require.NoError(t, err)

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,12 +22,16 @@ type Credentials struct {
 	directory string
 	identity  Identity
 	clusterID string
-	roots     *x509.CertPool
+	trust     atomic.Pointer[trustSet]
 	current   atomic.Pointer[tls.Certificate]
 	// unsaved is nil unless the latest renewal could not write its file.
-	unsaved atomic.Pointer[unsavedRenewal]
-	// authorityPEM starts with the certificate of the key that signs.
-	authorityPEM []byte
+	unsaved      atomic.Pointer[unsavedRenewal]
+	renewalMutex sync.Mutex
+
+	followMutex  sync.Mutex
+	followedStep uint64
+	// installed is nil on a host, and before the first rotation.
+	installed atomic.Pointer[installation]
 }
 
 // LoadCredentials reads the files that Bundle.Save wrote to directory.
@@ -35,9 +41,9 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorityPEM) {
-		return nil, fmt.Errorf("load credentials: %s contains no PEM certificate", authorityPath)
+	trust, err := parseTrustSet(authorityPEM, nil)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: %s %w", authorityPath, err)
 	}
 	nodePath := filepath.Join(directory, NodeFileName)
 	// A renewal can replace the file at any time, so the certificate and the key must come from one read.
@@ -45,14 +51,14 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	credentials, err := newCredentials(directory, roots, authorityPEM, nodePEM)
+	credentials, err := newCredentials(directory, trust, nodePEM)
 	if err != nil {
 		return nil, fmt.Errorf("load credentials from %s: %w", nodePath, err)
 	}
 	return credentials, nil
 }
 
-func newCredentials(directory string, roots *x509.CertPool, authorityPEM, nodePEM []byte) (*Credentials, error) {
+func newCredentials(directory string, trust *trustSet, nodePEM []byte) (*Credentials, error) {
 	pair, err := tls.X509KeyPair(nodePEM, nodePEM)
 	if err != nil {
 		return nil, err
@@ -61,9 +67,8 @@ func newCredentials(directory string, roots *x509.CertPool, authorityPEM, nodePE
 	if err != nil {
 		return nil, err
 	}
-	credentials := &Credentials{
-		directory: directory, identity: identity, clusterID: getClusterID(pair.Leaf), roots: roots, authorityPEM: authorityPEM,
-	}
+	credentials := &Credentials{directory: directory, identity: identity, clusterID: getClusterID(pair.Leaf)}
+	credentials.trust.Store(trust)
 	credentials.current.Store(&pair)
 	return credentials, nil
 }
@@ -80,7 +85,7 @@ func (credentials *Credentials) GetCertificate() *x509.Certificate {
 // it requires a certificate of the authority. That may be not yet valid: a wrong clock issued it, and a host needs it to get another.
 func (credentials *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config {
 	config := newBaseConfig()
-	config.ClientCAs = credentials.roots
+	config.ClientCAs = credentials.trust.Load().roots
 	if clientAuth != tls.NoClientCert {
 		// Nodes never resume a session, so a ticket for them is wasted work in a reconnect storm.
 		config.SessionTicketsDisabled = true
@@ -102,7 +107,7 @@ func (credentials *Credentials) verifyClient(state tls.ConnectionState) error {
 
 func (credentials *Credentials) verifyCertificate(certificate *x509.Certificate, now time.Time) error {
 	_, err := certificate.Verify(x509.VerifyOptions{
-		Roots:       credentials.roots,
+		Roots:       credentials.trust.Load().roots,
 		CurrentTime: now,
 		KeyUsages:   []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})
@@ -123,12 +128,16 @@ func (credentials *Credentials) CheckIssuer() error {
 	return err
 }
 
-// NewClientConfig returns the TLS configuration with which a node connects to any replica.
+// NewClientConfig returns the TLS configuration with which a node connects to any replica. It has the CAs of this moment.
 func (credentials *Credentials) NewClientConfig() *tls.Config {
 	config := newBaseConfig()
-	config.RootCAs = credentials.roots
+	config.RootCAs = credentials.trust.Load().roots
 	config.ServerName = ServerName
 	config.VerifyConnection = func(state tls.ConnectionState) error {
+		// The parent of an intermediate CA is trusted too, and must not vouch for a retired one.
+		if slices.ContainsFunc(state.VerifiedChains, func(chain []*x509.Certificate) bool { return len(chain) > 2 }) {
+			return fmt.Errorf("the replica's certificate is from %q, which is not the cluster's CA", state.PeerCertificates[0].Issuer)
+		}
 		return checkClusterID(state.PeerCertificates[0], credentials.clusterID)
 	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
-	"time"
 
 	"norvale.example/fabric/internal/platform/wallclock"
 )
@@ -30,16 +29,8 @@ func postponeExpiry(certificate *x509.Certificate) *x509.Certificate {
 	return &unexpired
 }
 
-// ParseExpiryTime returns the NotAfter of the first certificate in certificatePEM.
-func ParseExpiryTime(certificatePEM []byte) (time.Time, error) {
-	certificate, err := parseCertificate(certificatePEM)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return certificate.NotAfter, nil
-}
-
-func parseCertificate(certificatePEM []byte) (*x509.Certificate, error) {
+// ParseCertificate returns the first certificate in certificatePEM.
+func ParseCertificate(certificatePEM []byte) (*x509.Certificate, error) {
 	for block, rest := pem.Decode(certificatePEM); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type == "CERTIFICATE" {
 			return x509.ParseCertificate(block.Bytes)

@@ -25,12 +25,12 @@ func extractCertificates(content []byte) (certificatesPEM []byte) {
 // RemoveExposedKey reports and removes a private key in the node's AuthorityFileName, which is public.
 // Earlier releases copied an operator's combined PEM file to every node.
 func (credentials *Credentials) RemoveExposedKey(ctx context.Context, logger *slog.Logger) {
-	if !bytes.Contains(credentials.authorityPEM, []byte("PRIVATE KEY-----")) {
+	if !bytes.Contains(credentials.GetAuthorityPEM(), []byte("PRIVATE KEY-----")) {
 		return
 	}
 	directory := credentials.directory
 	path := filepath.Join(directory, AuthorityFileName)
-	logger.Error("the CA certificate file has a private key, as may its copies on hosts and clients; create a new cluster with a new CA", "path", path)
+	logger.Error("the CA certificate file has a private key, as may its copies on hosts and clients; rotate the CA", "path", path)
 	if err := durable.RunExclusively(ctx, directory, func() error {
 		if durable.IsSameFile(path, filepath.Join(directory, AuthorityKeyFileName)) {
 			return fmt.Errorf("%s is a link to the same file", AuthorityKeyFileName)

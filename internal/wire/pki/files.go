@@ -1,8 +1,6 @@
 package pki
 
 import (
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -37,19 +35,20 @@ func (bundle Bundle) Save(directory string) error {
 
 // Parse returns credentials that have no directory, and so cannot be renewed.
 func (bundle Bundle) Parse() (*Credentials, error) {
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(bundle.AuthorityPEM) {
-		return nil, errors.New("parse credentials: the bundle has no certificate of an authority")
+	trust, err := parseTrustSet(bundle.AuthorityPEM, nil)
+	if err != nil {
+		return nil, fmt.Errorf("parse credentials: the bundle's authority %w", err)
 	}
-	return newCredentials("", roots, bundle.AuthorityPEM, slices.Concat(bundle.CertificatePEM, bundle.KeyPEM))
+	return newCredentials("", trust, slices.Concat(bundle.CertificatePEM, bundle.KeyPEM))
 }
 
 // Save durably writes the authority to directory, which it creates if necessary.
 func (authority *Authority) Save(directory string) error {
-	if err := writeFile(directory, AuthorityKeyFileName, authority.keyPEM, 0o600); err != nil {
+	k := authority.keyring.Load()
+	if err := writeFile(directory, AuthorityKeyFileName, k.keyPEM, 0o600); err != nil {
 		return err
 	}
-	return writeFile(directory, AuthorityFileName, authority.certificatePEM, 0o644)
+	return writeFile(directory, AuthorityFileName, k.trustPEM, 0o644)
 }
 
 // LoadAuthority reads the files that Authority.Save wrote to directory.

@@ -30,8 +30,9 @@ func formatGrantText(clusterID string, portID uint64, tunnelAddress netip.AddrPo
 
 // SignGrant states that portID is bound to the host at tunnelAddress in version.
 func (authority *Authority) SignGrant(portID uint64, tunnelAddress netip.AddrPort, version uint64) (Grant, error) {
-	text := formatGrantText(authority.clusterID, portID, tunnelAddress, version)
-	value, err := crypto.SignMessage(authority.key, rand.Reader, text, crypto.SHA256)
+	k := authority.keyring.Load()
+	text := formatGrantText(k.clusterID, portID, tunnelAddress, version)
+	value, err := crypto.SignMessage(k.getPublicIssuer().key, rand.Reader, text, crypto.SHA256)
 	if err != nil {
 		return nil, fmt.Errorf("sign grant of port_id=%d: %w", portID, err)
 	}
@@ -43,10 +44,12 @@ func (credentials *Credentials) VerifyGrant(grant Grant, portID uint64, tunnelAd
 	if len(grant) < grantVersionSize {
 		return fmt.Errorf("grant has size=%d, expected at least %d", len(grant), grantVersionSize)
 	}
-	authority, err := parseCertificate(credentials.authorityPEM)
-	if err != nil {
-		return fmt.Errorf("parse %s: %w", AuthorityFileName, err)
-	}
 	text := formatGrantText(credentials.clusterID, portID, tunnelAddress, grant.GetVersion())
-	return authority.CheckSignature(x509.ECDSAWithSHA256, text, grant[grantVersionSize:])
+	var err error
+	for _, authority := range credentials.trust.Load().certificates {
+		if err = authority.CheckSignature(x509.ECDSAWithSHA256, text, grant[grantVersionSize:]); err == nil {
+			break
+		}
+	}
+	return err
 }

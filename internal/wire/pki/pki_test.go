@@ -79,7 +79,7 @@ func TestHandshakeAuthenticatesBothEnds(t *testing.T) {
 	require.Error(t, err, "a host certificate must not authenticate a server")
 
 	foreignHost := issueCredentials(t, otherAuthority, hostSubject)
-	foreignHost.roots = host.roots
+	foreignHost.trust.Store(host.trust.Load())
 	_, err = runHandshake(t, foreignHost, replica)
 	require.ErrorContains(t, err, "unknown authority")
 }
@@ -89,9 +89,9 @@ func TestSavedAuthorityDerivesEqualSecrets(t *testing.T) {
 	require.NoError(t, expected.Save(directory))
 	actual, err := LoadAuthority(directory)
 	require.NoError(t, err)
-	require.Equal(t, expected.DeriveSecret("a"), actual.DeriveSecret("a"))
-	require.NotEqual(t, actual.DeriveSecret("a"), actual.DeriveSecret("b"))
-	require.NotEqual(t, actual.DeriveSecret("a"), createAuthority(t).DeriveSecret("a"))
+	require.Equal(t, expected.DeriveSecrets("a"), actual.DeriveSecrets("a"))
+	require.NotEqual(t, actual.DeriveSecrets("a"), actual.DeriveSecrets("b"))
+	require.NotEqual(t, actual.DeriveSecrets("a"), createAuthority(t).DeriveSecrets("a"))
 
 	keyFile, err := os.Stat(filepath.Join(directory, AuthorityKeyFileName))
 	require.NoError(t, err)
@@ -144,10 +144,10 @@ func issueWithClockOffset(t *testing.T, authority *Authority, subject Subject, o
 	require.NoError(t, err)
 	template := subject.buildTemplate()
 	template.NotBefore, template.NotAfter = template.NotBefore.Add(offset), template.NotAfter.Add(offset)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.certificate, key.Public(), authority.key)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.keyring.Load().certificate, key.Public(), authority.keyring.Load().key)
 	require.NoError(t, err)
 	return loadBundle(t, Bundle{
-		AuthorityPEM: authority.certificatePEM, CertificatePEM: encodePEM("CERTIFICATE", certificate), KeyPEM: keyPEM,
+		AuthorityPEM: authority.CertificatePEM(), CertificatePEM: encodePEM("CERTIFICATE", certificate), KeyPEM: keyPEM,
 	})
 }
 

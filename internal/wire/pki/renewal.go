@@ -85,6 +85,8 @@ func (credentials *Credentials) HasAddresses(subject Subject) bool {
 // RenewCertificate replaces the key and the certificate now. If only their write fails, the node uses them
 // despite the error, and RunRenewal repeats the write.
 func (credentials *Credentials) RenewCertificate(ctx context.Context, sign SignFunc) error {
+	credentials.renewalMutex.Lock()
+	defer credentials.renewalMutex.Unlock()
 	keyPEM, requestPEM, err := NewSigningRequest()
 	if err != nil {
 		return err
@@ -104,7 +106,7 @@ func (credentials *Credentials) RenewCertificate(ctx context.Context, sign SignF
 	}
 	return durable.RunExclusively(ctx, credentials.directory, func() error {
 		if credentials.isReplaced() {
-			return fmt.Errorf("%s now has the certificate of another node or cluster: restart the process", credentials.directory)
+			return credentials.newReplacedError()
 		}
 		defer credentials.current.Store(&pair)
 		if err := writeNodeFile(credentials.directory, certificatePEM, keyPEM); err != nil {
@@ -119,7 +121,7 @@ func (credentials *Credentials) RenewCertificate(ctx context.Context, sign SignF
 // retryWrite saves unsaved, unless the directory now belongs to another node or cluster.
 func (credentials *Credentials) retryWrite(ctx context.Context, unsaved *unsavedRenewal) error {
 	return durable.RunExclusively(ctx, credentials.directory, func() error {
-		if credentials.isReplaced() {
+		if credentials.isReplaced() || credentials.unsaved.Load() != unsaved {
 			return nil
 		}
 		return writeNodeFile(credentials.directory, unsaved.certificatePEM, unsaved.keyPEM)
@@ -132,8 +134,15 @@ func (credentials *Credentials) isReplaced() bool {
 	if err != nil || stored.CheckIssuer() != nil {
 		return false
 	}
-	hasSameIssuer := slices.Equal(stored.GetCertificate().AuthorityKeyId, credentials.GetCertificate().AuthorityKeyId)
-	return !hasSameIssuer || stored.identity != credentials.identity || stored.clusterID != credentials.clusterID
+	certificate := stored.GetCertificate()
+	// A rotation keeps the authority key identifier only for hosts.
+	hasSameOwner := stored.identity.Role != RoleHost || GetClusterHash(certificate) == GetClusterHash(credentials.GetCertificate())
+	return !hasSameOwner || !credentials.trust.Load().hasSigned(certificate) || stored.identity != credentials.identity ||
+		stored.clusterID != credentials.clusterID
+}
+
+func (credentials *Credentials) newReplacedError() error {
+	return fmt.Errorf("%s now has the certificate of another node or cluster: restart the process", credentials.directory)
 }
 
 // verifyReplacement rejects a certificate with which the node could no longer connect.

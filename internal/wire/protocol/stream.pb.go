@@ -34,20 +34,23 @@ const (
 	DiagnosticKind_DIAGNOSTIC_KIND_USAGE     DiagnosticKind = 6
 	DiagnosticKind_DIAGNOSTIC_KIND_PORT      DiagnosticKind = 7
 	DiagnosticKind_DIAGNOSTIC_KIND_RULE_HITS DiagnosticKind = 8
+	// A response without an error acknowledges a step of the CA's rotation: the switch has stored the CAs, and a certificate of the first.
+	DiagnosticKind_DIAGNOSTIC_KIND_AUTHORITY DiagnosticKind = 12
 )
 
 // Enum value maps for DiagnosticKind.
 var (
 	DiagnosticKind_name = map[int32]string{
-		0: "DIAGNOSTIC_KIND_UNSPECIFIED",
-		1: "DIAGNOSTIC_KIND_TABLE",
-		2: "DIAGNOSTIC_KIND_CONNECTIONS",
-		3: "DIAGNOSTIC_KIND_COUNTERS",
-		4: "DIAGNOSTIC_KIND_TRACE",
-		5: "DIAGNOSTIC_KIND_PROCESS",
-		6: "DIAGNOSTIC_KIND_USAGE",
-		7: "DIAGNOSTIC_KIND_PORT",
-		8: "DIAGNOSTIC_KIND_RULE_HITS",
+		0:  "DIAGNOSTIC_KIND_UNSPECIFIED",
+		1:  "DIAGNOSTIC_KIND_TABLE",
+		2:  "DIAGNOSTIC_KIND_CONNECTIONS",
+		3:  "DIAGNOSTIC_KIND_COUNTERS",
+		4:  "DIAGNOSTIC_KIND_TRACE",
+		5:  "DIAGNOSTIC_KIND_PROCESS",
+		6:  "DIAGNOSTIC_KIND_USAGE",
+		7:  "DIAGNOSTIC_KIND_PORT",
+		8:  "DIAGNOSTIC_KIND_RULE_HITS",
+		12: "DIAGNOSTIC_KIND_AUTHORITY",
 	}
 	DiagnosticKind_value = map[string]int32{
 		"DIAGNOSTIC_KIND_UNSPECIFIED": 0,
@@ -59,6 +62,7 @@ var (
 		"DIAGNOSTIC_KIND_USAGE":       6,
 		"DIAGNOSTIC_KIND_PORT":        7,
 		"DIAGNOSTIC_KIND_RULE_HITS":   8,
+		"DIAGNOSTIC_KIND_AUTHORITY":   12,
 	}
 )
 
@@ -1530,7 +1534,10 @@ type DiagnosticRequest struct {
 	// Between replicas: selects the host's machine at this IP:port, which may be unregistered.
 	TunnelAddress string `protobuf:"bytes,5,opt,name=tunnel_address,json=tunnelAddress,proto3" json:"tunnel_address,omitempty"`
 	// USAGE: the id of the last report that a majority of the voters has stored, or 0. PORT: the port. RULE_HITS: the network.
-	SubjectId     uint64 `protobuf:"varint,6,opt,name=subject_id,json=subjectId,proto3" json:"subject_id,omitempty"`
+	// AUTHORITY: the step.
+	SubjectId uint64 `protobuf:"varint,6,opt,name=subject_id,json=subjectId,proto3" json:"subject_id,omitempty"`
+	// AUTHORITY: the certificates of the CAs to trust.
+	AuthorityPem  []byte `protobuf:"bytes,12,opt,name=authority_pem,json=authorityPem,proto3" json:"authority_pem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,6 +1612,13 @@ func (x *DiagnosticRequest) GetSubjectId() uint64 {
 		return x.SubjectId
 	}
 	return 0
+}
+
+func (x *DiagnosticRequest) GetAuthorityPem() []byte {
+	if x != nil {
+		return x.AuthorityPem
+	}
+	return nil
 }
 
 // Flow has the fields of a flowtable.Flow.
@@ -2408,7 +2422,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x12fallback_addresses\x18\x03 \x03(\tR\x11fallbackAddresses\"*\n" +
 	"\n" +
 	"Disconnect\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reasonJ\x04\b\x02\x10\x03\"\x90\x02\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reasonJ\x04\b\x02\x10\x03\"\xb5\x02\n" +
 	"\x11DiagnosticRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.fabric.protocol.DiagnosticKindR\x04kind\x12E\n" +
@@ -2416,7 +2430,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x04flow\x18\x04 \x01(\v2\x15.fabric.protocol.FlowR\x04flow\x12%\n" +
 	"\x0etunnel_address\x18\x05 \x01(\tR\rtunnelAddress\x12\x1d\n" +
 	"\n" +
-	"subject_id\x18\x06 \x01(\x04R\tsubjectId\"\x99\x03\n" +
+	"subject_id\x18\x06 \x01(\x04R\tsubjectId\x12#\n" +
+	"\rauthority_pem\x18\f \x01(\fR\fauthorityPem\"\x99\x03\n" +
 	"\x04Flow\x12$\n" +
 	"\x0esource_port_id\x18\x01 \x01(\x04R\fsourcePortId\x12\x1d\n" +
 	"\n" +
@@ -2476,7 +2491,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x0etunnel_address\x18\x02 \x01(\tR\rtunnelAddress\">\n" +
 	"\rGrantResponse\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant*\x97\x02\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant*\xb6\x02\n" +
 	"\x0eDiagnosticKind\x12\x1f\n" +
 	"\x1bDIAGNOSTIC_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15DIAGNOSTIC_KIND_TABLE\x10\x01\x12\x1f\n" +
@@ -2486,7 +2501,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x17DIAGNOSTIC_KIND_PROCESS\x10\x05\x12\x19\n" +
 	"\x15DIAGNOSTIC_KIND_USAGE\x10\x06\x12\x18\n" +
 	"\x14DIAGNOSTIC_KIND_PORT\x10\a\x12\x1d\n" +
-	"\x19DIAGNOSTIC_KIND_RULE_HITS\x10\bB/Z-norvale.example/fabric/internal/wire/protocolb\x06proto3"
+	"\x19DIAGNOSTIC_KIND_RULE_HITS\x10\b\x12\x1d\n" +
+	"\x19DIAGNOSTIC_KIND_AUTHORITY\x10\fB/Z-norvale.example/fabric/internal/wire/protocolb\x06proto3"
 
 var (
 	file_internal_wire_protocol_stream_proto_rawDescOnce sync.Once

@@ -1366,6 +1366,13 @@ func (m *DiagnosticRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AuthorityPem) > 0 {
+		i -= len(m.AuthorityPem)
+		copy(dAtA[i:], m.AuthorityPem)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AuthorityPem)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.SubjectId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubjectId))
 		i--
@@ -2509,6 +2516,10 @@ func (m *DiagnosticRequest) SizeVT() (n int) {
 	}
 	if m.SubjectId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubjectId))
+	}
+	l = len(m.AuthorityPem)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6218,6 +6229,40 @@ func (m *DiagnosticRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuthorityPem", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuthorityPem = append(m.AuthorityPem[:0], dAtA[iNdEx:postIndex]...)
+			if m.AuthorityPem == nil {
+				m.AuthorityPem = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

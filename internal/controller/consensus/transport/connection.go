@@ -74,8 +74,9 @@ func (s *handshakeSocket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// authenticatePeer completes the handshake of stream on socket. The connection closes when ctx ends, and on failure.
-func authenticatePeer(ctx context.Context, stream *tls.Conn, socket *handshakeSocket) (*connection, error) {
+// authenticatePeer completes the handshake of stream on socket. The connection closes when ctx ends, when the peer's CA is retired,
+// and on failure.
+func (t *Transport) authenticatePeer(ctx context.Context, stream *tls.Conn, socket *handshakeSocket) (*connection, error) {
 	ctx, abort := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { socket.Close() })
 	defer time.AfterFunc(maxHandshakeDuration, abort).Stop()
@@ -94,6 +95,8 @@ func authenticatePeer(ctx context.Context, stream *tls.Conn, socket *handshakeSo
 		abort()
 		return nil, err
 	}
+	stopHook := t.config.Credentials.AfterRetirement(stream.ConnectionState().PeerCertificates[0], abort)
+	context.AfterFunc(ctx, func() { stopHook() })
 	input := &progressReader{source: stream}
 	return &connection{Conn: stream, input: input, reader: framing.NewReader(input, maxFrameSize), peerName: identity.Name, abort: abort}, nil
 }
@@ -110,7 +113,7 @@ func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, 
 	}
 	startTime := time.Now()
 	timedSocket := &handshakeSocket{Conn: socket, idleTimeout: handshakeTimeout}
-	connection, err := authenticatePeer(ctx, tls.Client(timedSocket, t.config.Credentials.NewClientConfig()), timedSocket)
+	connection, err := t.authenticatePeer(ctx, tls.Client(timedSocket, t.config.Credentials.NewClientConfig()), timedSocket)
 	if err != nil {
 		return nil, err
 	}

@@ -59,7 +59,7 @@ func (t *Transport) serveConnection(ctx context.Context, socket net.Conn, tlsCon
 	}
 	// Only the dialer sees the progress of the response, and it closes the connection if that stalls.
 	timedSocket := &handshakeSocket{Conn: socket, idleTimeout: maxHandshakeDuration}
-	connection, err := authenticatePeer(ctx, tls.Server(timedSocket, tlsConfig), timedSocket)
+	connection, err := t.authenticatePeer(ctx, tls.Server(timedSocket, tlsConfig), timedSocket)
 	if err != nil {
 		return err
 	}

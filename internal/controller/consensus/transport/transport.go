@@ -51,6 +51,7 @@ const (
 	KindHistory
 	KindSurvey
 	KindUsage
+	KindAuthority
 )
 
 // Config configures a Transport.

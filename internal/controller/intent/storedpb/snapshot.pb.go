@@ -39,8 +39,10 @@ type Metadata struct {
 	// Each range has its first address in the high 32 bits, and its last in the others.
 	ConfirmedAddresses []uint64 `protobuf:"fixed64,11,rep,packed,name=confirmed_addresses,json=confirmedAddresses,proto3" json:"confirmed_addresses,omitempty"`
 	UnverifiedHostIds  []uint64 `protobuf:"varint,12,rep,packed,name=unverified_host_ids,json=unverifiedHostIds,proto3" json:"unverified_host_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent before the first step of a rotation.
+	Authority     *Authority `protobuf:"bytes,20,opt,name=authority,proto3" json:"authority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -157,6 +159,81 @@ func (x *Metadata) GetUnverifiedHostIds() []uint64 {
 	return nil
 }
 
+func (x *Metadata) GetAuthority() *Authority {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
+type Authority struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Number         uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Keys           []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	PendingHostIds []uint64               `protobuf:"varint,3,rep,packed,name=pending_host_ids,json=pendingHostIds,proto3" json:"pending_host_ids,omitempty"`
+	Version        uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Authority) Reset() {
+	*x = Authority{}
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Authority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Authority) ProtoMessage() {}
+
+func (x *Authority) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Authority.ProtoReflect.Descriptor instead.
+func (*Authority) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Authority) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Authority) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Authority) GetPendingHostIds() []uint64 {
+	if x != nil {
+		return x.PendingHostIds
+	}
+	return nil
+}
+
+func (x *Authority) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // A HashCheckpoint is the time of a version. The oldest one decides which version hashes are retained.
 type HashCheckpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -168,7 +245,7 @@ type HashCheckpoint struct {
 
 func (x *HashCheckpoint) Reset() {
 	*x = HashCheckpoint{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +257,7 @@ func (x *HashCheckpoint) String() string {
 func (*HashCheckpoint) ProtoMessage() {}
 
 func (x *HashCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +270,7 @@ func (x *HashCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashCheckpoint.ProtoReflect.Descriptor instead.
 func (*HashCheckpoint) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HashCheckpoint) GetVersion() uint64 {
@@ -221,7 +298,7 @@ type Level1Token struct {
 
 func (x *Level1Token) Reset() {
 	*x = Level1Token{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +310,7 @@ func (x *Level1Token) String() string {
 func (*Level1Token) ProtoMessage() {}
 
 func (x *Level1Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +323,7 @@ func (x *Level1Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level1Token.ProtoReflect.Descriptor instead.
 func (*Level1Token) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Level1Token) GetKeyNamespace() uint64 {
@@ -271,7 +348,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +360,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +373,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 type Restore struct {
@@ -310,7 +387,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +399,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +412,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Restore) GetBackupVersion() uint64 {
@@ -372,7 +449,7 @@ type SpanInterval struct {
 
 func (x *SpanInterval) Reset() {
 	*x = SpanInterval{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +461,7 @@ func (x *SpanInterval) String() string {
 func (*SpanInterval) ProtoMessage() {}
 
 func (x *SpanInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +474,7 @@ func (x *SpanInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanInterval.ProtoReflect.Descriptor instead.
 func (*SpanInterval) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SpanInterval) GetNetworkId() uint64 {
@@ -439,7 +516,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +528,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +541,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Departure) GetHostId() uint64 {
@@ -503,7 +580,7 @@ type KeyedResult struct {
 
 func (x *KeyedResult) Reset() {
 	*x = KeyedResult{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +592,7 @@ func (x *KeyedResult) String() string {
 func (*KeyedResult) ProtoMessage() {}
 
 func (x *KeyedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +605,7 @@ func (x *KeyedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedResult.ProtoReflect.Descriptor instead.
 func (*KeyedResult) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyedResult) GetOwner() uint64 {
@@ -614,7 +691,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +703,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +716,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rejection) GetCode() string {
@@ -691,7 +768,7 @@ type HistoryElement struct {
 
 func (x *HistoryElement) Reset() {
 	*x = HistoryElement{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +780,7 @@ func (x *HistoryElement) String() string {
 func (*HistoryElement) ProtoMessage() {}
 
 func (x *HistoryElement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +793,7 @@ func (x *HistoryElement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryElement.ProtoReflect.Descriptor instead.
 func (*HistoryElement) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryElement) GetElement() isHistoryElement_Element {
@@ -789,7 +866,7 @@ type HistoryHeader struct {
 
 func (x *HistoryHeader) Reset() {
 	*x = HistoryHeader{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +878,7 @@ func (x *HistoryHeader) String() string {
 func (*HistoryHeader) ProtoMessage() {}
 
 func (x *HistoryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +891,7 @@ func (x *HistoryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryHeader.ProtoReflect.Descriptor instead.
 func (*HistoryHeader) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryHeader) GetSymbols() []string {
@@ -852,7 +929,7 @@ type HistoryChunk struct {
 
 func (x *HistoryChunk) Reset() {
 	*x = HistoryChunk{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +941,7 @@ func (x *HistoryChunk) String() string {
 func (*HistoryChunk) ProtoMessage() {}
 
 func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +954,7 @@ func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryChunk.ProtoReflect.Descriptor instead.
 func (*HistoryChunk) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryChunk) GetFormat() uint32 {
@@ -921,7 +998,7 @@ type ArchivedFragment struct {
 
 func (x *ArchivedFragment) Reset() {
 	*x = ArchivedFragment{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1010,7 @@ func (x *ArchivedFragment) String() string {
 func (*ArchivedFragment) ProtoMessage() {}
 
 func (x *ArchivedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1023,7 @@ func (x *ArchivedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedFragment.ProtoReflect.Descriptor instead.
 func (*ArchivedFragment) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArchivedFragment) GetOwner() uint64 {
@@ -980,7 +1057,7 @@ type VersionHashes struct {
 
 func (x *VersionHashes) Reset() {
 	*x = VersionHashes{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1069,7 @@ func (x *VersionHashes) String() string {
 func (*VersionHashes) ProtoMessage() {}
 
 func (x *VersionHashes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1082,7 @@ func (x *VersionHashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionHashes.ProtoReflect.Descriptor instead.
 func (*VersionHashes) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VersionHashes) GetHashes() []byte {
@@ -1027,7 +1104,7 @@ type ReservedIds struct {
 
 func (x *ReservedIds) Reset() {
 	*x = ReservedIds{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[14]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1116,7 @@ func (x *ReservedIds) String() string {
 func (*ReservedIds) ProtoMessage() {}
 
 func (x *ReservedIds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[14]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1129,7 @@ func (x *ReservedIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservedIds.ProtoReflect.Descriptor instead.
 func (*ReservedIds) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReservedIds) GetTenantId() uint64 {
@@ -1080,7 +1157,7 @@ var File_internal_controller_intent_storedpb_snapshot_proto protoreflect.FileDes
 
 const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\"\xb2\x04\n" +
+	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\"\xea\x04\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12#\n" +
@@ -1094,7 +1171,13 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\x0fgateway_version\x18\n" +
 	" \x01(\x04R\x0egatewayVersion\x12/\n" +
 	"\x13confirmed_addresses\x18\v \x03(\x06R\x12confirmedAddresses\x12.\n" +
-	"\x13unverified_host_ids\x18\f \x03(\x04R\x11unverifiedHostIds\"M\n" +
+	"\x13unverified_host_ids\x18\f \x03(\x04R\x11unverifiedHostIds\x126\n" +
+	"\tauthority\x18\x14 \x01(\v2\x18.fabric.stored.AuthorityR\tauthority\"{\n" +
+	"\tAuthority\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04keys\x18\x02 \x01(\fR\x04keys\x12(\n" +
+	"\x10pending_host_ids\x18\x03 \x03(\x04R\x0ependingHostIds\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"M\n" +
 	"\x0eHashCheckpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\funix_seconds\x18\x02 \x01(\x03R\vunixSeconds\"M\n" +
@@ -1170,37 +1253,39 @@ func file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP() []byt
 	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescData
 }
 
-var file_internal_controller_intent_storedpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_controller_intent_storedpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_controller_intent_storedpb_snapshot_proto_goTypes = []any{
 	(*Metadata)(nil),         // 0: fabric.stored.Metadata
-	(*HashCheckpoint)(nil),   // 1: fabric.stored.HashCheckpoint
-	(*Level1Token)(nil),      // 2: fabric.stored.Level1Token
-	(*End)(nil),              // 3: fabric.stored.End
-	(*Restore)(nil),          // 4: fabric.stored.Restore
-	(*SpanInterval)(nil),     // 5: fabric.stored.SpanInterval
-	(*Departure)(nil),        // 6: fabric.stored.Departure
-	(*KeyedResult)(nil),      // 7: fabric.stored.KeyedResult
-	(*Rejection)(nil),        // 8: fabric.stored.Rejection
-	(*HistoryElement)(nil),   // 9: fabric.stored.HistoryElement
-	(*HistoryHeader)(nil),    // 10: fabric.stored.HistoryHeader
-	(*HistoryChunk)(nil),     // 11: fabric.stored.HistoryChunk
-	(*ArchivedFragment)(nil), // 12: fabric.stored.ArchivedFragment
-	(*VersionHashes)(nil),    // 13: fabric.stored.VersionHashes
-	(*ReservedIds)(nil),      // 14: fabric.stored.ReservedIds
+	(*Authority)(nil),        // 1: fabric.stored.Authority
+	(*HashCheckpoint)(nil),   // 2: fabric.stored.HashCheckpoint
+	(*Level1Token)(nil),      // 3: fabric.stored.Level1Token
+	(*End)(nil),              // 4: fabric.stored.End
+	(*Restore)(nil),          // 5: fabric.stored.Restore
+	(*SpanInterval)(nil),     // 6: fabric.stored.SpanInterval
+	(*Departure)(nil),        // 7: fabric.stored.Departure
+	(*KeyedResult)(nil),      // 8: fabric.stored.KeyedResult
+	(*Rejection)(nil),        // 9: fabric.stored.Rejection
+	(*HistoryElement)(nil),   // 10: fabric.stored.HistoryElement
+	(*HistoryHeader)(nil),    // 11: fabric.stored.HistoryHeader
+	(*HistoryChunk)(nil),     // 12: fabric.stored.HistoryChunk
+	(*ArchivedFragment)(nil), // 13: fabric.stored.ArchivedFragment
+	(*VersionHashes)(nil),    // 14: fabric.stored.VersionHashes
+	(*ReservedIds)(nil),      // 15: fabric.stored.ReservedIds
 }
 var file_internal_controller_intent_storedpb_snapshot_proto_depIdxs = []int32{
-	4,  // 0: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
-	2,  // 1: fabric.stored.Metadata.level1_tokens:type_name -> fabric.stored.Level1Token
-	1,  // 2: fabric.stored.Metadata.hash_checkpoints:type_name -> fabric.stored.HashCheckpoint
-	8,  // 3: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
-	10, // 4: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
-	11, // 5: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
-	12, // 6: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	5,  // 0: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
+	3,  // 1: fabric.stored.Metadata.level1_tokens:type_name -> fabric.stored.Level1Token
+	2,  // 2: fabric.stored.Metadata.hash_checkpoints:type_name -> fabric.stored.HashCheckpoint
+	1,  // 3: fabric.stored.Metadata.authority:type_name -> fabric.stored.Authority
+	9,  // 4: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
+	11, // 5: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
+	12, // 6: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
+	13, // 7: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_snapshot_proto_init() }
@@ -1208,7 +1293,7 @@ func file_internal_controller_intent_storedpb_snapshot_proto_init() {
 	if File_internal_controller_intent_storedpb_snapshot_proto != nil {
 		return
 	}
-	file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10].OneofWrappers = []any{
 		(*HistoryElement_Header)(nil),
 		(*HistoryElement_Chunk)(nil),
 		(*HistoryElement_Fragment)(nil),
@@ -1219,7 +1304,7 @@ func file_internal_controller_intent_storedpb_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_storedpb_snapshot_proto_rawDesc), len(file_internal_controller_intent_storedpb_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,8 @@ type Config struct {
 	BurstInterval time.Duration
 	// These fields are those of changes.Config.
 	SendsOneAtATime, UsesTenantTokens bool
+	// RotatesAuthority replaces the CA during the replay. It needs real hosts on one machine.
+	RotatesAuthority bool
 	// FinalTableCount, if positive, limits the final comparison to the tables of about that many hosts, and of those with a fault.
 	FinalTableCount int
 	// Impairment applies to all connections of the replicas during the replay.
@@ -77,6 +79,9 @@ func (config *Config) complete() (err error) {
 	}
 	if config.NeedsNamespace() && len(config.Addresses) > 0 {
 		return errors.New("jitter and loss need a single machine")
+	}
+	if config.RotatesAuthority && (len(config.Addresses) > 0 || config.RealHostCount > 0) {
+		return errors.New("a rotation of the CA needs a single machine, and no emulated hosts")
 	}
 	if config.ExternalFaultFile != "" && len(config.Addresses) == 0 {
 		return errors.New("an external fault needs several machines")

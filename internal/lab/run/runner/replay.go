@@ -91,6 +91,7 @@ func (r *run) replayWorkload(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	if r.changes != nil {
 		r.startTask(ctx, r.changes.PollHosts)
+		group.Go(func() error { return r.rotateAuthority(groupContext, origin) })
 		group.Go(func() (err error) {
 			r.manifest.NoisyRequestCounts, err = r.changes.SendNoise(groupContext, origin)
 			return err

@@ -191,7 +191,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 			realCount++
 		}
 	}
-	config.TraceCollections = true
+	config.TraceCollections, config.PreparesRotation = true, r.config.RotatesAuthority
 	if r.cluster, err = cluster.Start(ctx, config); err != nil {
 		return err
 	}
