@@ -29,6 +29,22 @@ Three voters on one machine had shown none of this. Each rule was harmless with 
 One more was found by arithmetic, not in a run. When a zone's six relays fall silent, some switches have their standby there too, and then dial further relays of that zone,
 250 ms apart. A switch now dials a third of the members within that time.
 
+## A new leader lost its majority to its own reports
+
+With those changes (0ee293a8), 18 relays carried 30,000 hosts for 35 s, of which 29,100 were emulated. The network then cut off the leader's zone. A new leader was elected at once,
+and resigned 2.7 s later, because it heard from no majority. That repeated for the rest of the run, also after the zone's return: 12 elections, and 206,747 failed changes. The processors were mostly idle.
+
+A new leader sent each peer a complete report: every stream twice, and every applied version. By arithmetic that is 4.5 MB for each of 20 peers, in segments of 1,200 bytes, and on the
+connection of Raft's heartbeats. A VM there needs about 2 s for those 75,000 packets. No capture was taken.
+
+| Change | Effect, by arithmetic |
+| --- | --- |
+| Resends are split into parts, and limited to 6 MiB/s. Voters and peers that are heard go first. | A heartbeat waits for at most about 1 MiB. |
+| A new leader omits the unclosed streams, which only a restarted replica needs. | Half of the bytes |
+| A resend goes to the peer that has reconnected, not to all voters. | |
+| A replica that was only silent needs no table forwarded again. | 2.4 MB less each time that an overloaded relay is silent for 2 s |
+| The limit on the versions that relays get is shared by all of them. | With 18 relays, 1,500 packets a second from the leader instead of up to 10,000 |
+
 ## Rejected
 
 | Option | Why not |

@@ -29,9 +29,10 @@ type network struct {
 	cutLink     [2]string // No report passes between these trackers.
 	view        View
 	// mutedName is a tracker whose reports are lost. onSend is called for every other report. Both may be nil.
-	mutedName  atomic.Pointer[string]
-	onSend     atomic.Pointer[func(recipient string)]
-	relayNames []string
+	mutedName     atomic.Pointer[string]
+	onSend        atomic.Pointer[func(recipient string)]
+	sentByteCount atomic.Int64
+	relayNames    []string
 }
 
 type endpoint struct {
@@ -77,6 +78,7 @@ func (e endpoint) Send(name string, payload []byte) {
 		if onSend := e.onSend.Load(); onSend != nil {
 			(*onSend)(name)
 		}
+		e.sentByteCount.Add(int64(len(payload)))
 		assert.NoError(e.t, tracker.HandleReport(e.name, payload))
 	}
 }

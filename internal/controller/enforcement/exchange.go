@@ -3,8 +3,6 @@ package enforcement
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -75,21 +73,10 @@ func (t *Tracker) sendReports(ctx context.Context) {
 			t.broadcastToVoters(t.takeUnsentReport())
 		}
 		if isKeepalive {
-			t.sendRelayReports()
+			t.sendRelayReport()
 		}
+		t.sendResends()
 	}
-}
-
-// ResendState makes the next report to replicaName carry everything that this tracker knows.
-func (t *Tracker) ResendState(replicaName string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.IsRelay(replicaName) {
-		t.incompleteRelays[replicaName] = true
-		return
-	}
-	t.unsent.Complete = true
-	t.flushNow()
 }
 
 func sendSignal(signal chan struct{}) {
@@ -124,7 +111,7 @@ func (t *Tracker) prepareKeepalive(relayNames []string) {
 	t.keepaliveTime = now
 	t.suspendSilentSources()
 	if t.isForwarding {
-		t.unsent.Forwarded = t.appendForwardedTables(t.unsent.Forwarded, false)
+		t.unsent.Forwarded = t.appendForwardedStatuses(t.unsent.Forwarded)
 	}
 }
 
@@ -142,22 +129,9 @@ func (t *Tracker) takeUnsentReport() []byte {
 	report := &t.unsent
 	t.unsentVersions.moveVersions(report)
 	t.collectForRelays(report)
-	if report.Complete {
-		t.completeReport(report)
-	}
 	payload := t.encodeBroadcast(report)
 	*report = Report{HostIds: report.HostIds[:0], Versions: report.Versions[:0]}
 	return payload
-}
-
-// completeReport adds everything that this tracker knows.
-func (t *Tracker) completeReport(report *Report) {
-	report.Complete, report.Streams = true, slices.Collect(maps.Values(t.streams[localSource].byHostID))
-	report.UnclosedStreams, report.Refutations = t.listUnclosedStreams()
-	t.addAllVersions(report)
-	if t.isForwarding {
-		report.Forwarded = t.appendForwardedTables(report.Forwarded, true)
-	}
 }
 
 func (t *Tracker) encodeBroadcast(report *Report) []byte {

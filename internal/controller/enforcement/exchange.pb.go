@@ -155,7 +155,7 @@ type Report struct {
 	AnchorHash    uint64 `protobuf:"fixed64,10,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
 	// From the leader: what the other replicas reported about their streams.
 	Forwarded []*ForwardedStreams `protobuf:"bytes,11,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
-	// With complete: each host's latest stream on any replica, unless it was closed deliberately.
+	// In a resend: each host's latest stream on any replica, unless it was closed deliberately.
 	UnclosedStreams []*Stream `protobuf:"bytes,12,rep,name=unclosed_streams,json=unclosedStreams,proto3" json:"unclosed_streams,omitempty"`
 	// If nonzero, the sender does not know which versions up to this one are pending, and asks for a page that ends there.
 	MissingVersion uint64 `protobuf:"varint,13,opt,name=missing_version,json=missingVersion,proto3" json:"missing_version,omitempty"`
@@ -166,15 +166,18 @@ type Report struct {
 	// In a broadcast: the most streams that the sender admits, and the networks that change faster than it can send.
 	StreamCapacity      uint32   `protobuf:"varint,16,opt,name=stream_capacity,json=streamCapacity,proto3" json:"stream_capacity,omitempty"`
 	CongestedNetworkIds []uint64 `protobuf:"varint,17,rep,packed,name=congested_network_ids,json=congestedNetworkIds,proto3" json:"congested_network_ids,omitempty"`
-	// Those that are new to the sender, or all of them if complete is set.
+	// Those that are new to the sender, or all of them in a resend.
 	Refutations []*Refutation `protobuf:"bytes,18,rep,name=refutations,proto3" json:"refutations,omitempty"`
 	// In a broadcast: the sender hands its switches over, and the mean time that its recent deltas spent in queues, or 0.
 	IsStopping                bool   `protobuf:"varint,19,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	DeliveryDelayMicroseconds uint32 `protobuf:"varint,20,opt,name=delivery_delay_microseconds,json=deliveryDelayMicroseconds,proto3" json:"delivery_delay_microseconds,omitempty"`
 	// In a voter's broadcast: the relays that lag have more switches than the others can take.
 	AreRelaysLagging bool `protobuf:"varint,21,opt,name=are_relays_lagging,json=areRelaysLagging,proto3" json:"are_relays_lagging,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With complete: unclosed_streams continues in later reports, up to one with ends_resend.
+	BeginsResend  bool `protobuf:"varint,22,opt,name=begins_resend,json=beginsResend,proto3" json:"begins_resend,omitempty"`
+	EndsResend    bool `protobuf:"varint,23,opt,name=ends_resend,json=endsResend,proto3" json:"ends_resend,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -350,6 +353,20 @@ func (x *Report) GetDeliveryDelayMicroseconds() uint32 {
 func (x *Report) GetAreRelaysLagging() bool {
 	if x != nil {
 		return x.AreRelaysLagging
+	}
+	return false
+}
+
+func (x *Report) GetBeginsResend() bool {
+	if x != nil {
+		return x.BeginsResend
+	}
+	return false
+}
+
+func (x *Report) GetEndsResend() bool {
+	if x != nil {
+		return x.EndsResend
 	}
 	return false
 }
@@ -986,7 +1003,7 @@ var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescrip
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
-	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\x9c\a\n" +
+	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xe2\a\n" +
 	"\x06Report\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\x12\x1a\n" +
@@ -1012,7 +1029,10 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\vis_stopping\x18\x13 \x01(\bR\n" +
 	"isStopping\x12>\n" +
 	"\x1bdelivery_delay_microseconds\x18\x14 \x01(\rR\x19deliveryDelayMicroseconds\x12,\n" +
-	"\x12are_relays_lagging\x18\x15 \x01(\bR\x10areRelaysLagging\"^\n" +
+	"\x12are_relays_lagging\x18\x15 \x01(\bR\x10areRelaysLagging\x12#\n" +
+	"\rbegins_resend\x18\x16 \x01(\bR\fbeginsResend\x12\x1f\n" +
+	"\vends_resend\x18\x17 \x01(\bR\n" +
+	"endsResend\"^\n" +
 	"\n" +
 	"Refutation\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x1d\n" +

@@ -11,14 +11,10 @@ import (
 func (t *Tracker) SetForwarding(isForwarding bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if isForwarding && !t.isForwarding {
-		t.unsent.Complete = true
-		for _, name := range t.listRelays() {
-			t.incompleteRelays[name] = true
-		}
-		t.flushNow()
+	wasForwarding := t.isForwarding
+	if t.isForwarding = isForwarding; isForwarding && !wasForwarding {
+		t.planForwardedResends()
 	}
-	t.isForwarding = isForwarding
 }
 
 func (t *Tracker) forwardVersion(hostID, version uint64) {
@@ -36,19 +32,32 @@ func (t *Tracker) forwardStreams(forwarded *ForwardedStreams) {
 	t.flushAfterDelay()
 }
 
-// appendForwardedTables lists the replicas that report directly, with all their streams if isComplete.
-func (t *Tracker) appendForwardedTables(list []*ForwardedStreams, isComplete bool) []*ForwardedStreams {
+// appendForwardedStatuses lists the replicas that report directly.
+func (t *Tracker) appendForwardedStatuses(list []*ForwardedStreams) []*ForwardedStreams {
 	for source, table := range t.streams {
-		if source == localSource || source.isForwarded || table.isSuspended {
-			continue
+		if source != localSource && !source.isForwarded && !table.isSuspended {
+			list = append(list, &ForwardedStreams{ReplicaName: source.replicaName, Status: t.getForwardedStatus(table)})
 		}
-		forwarded := &ForwardedStreams{ReplicaName: source.replicaName, Complete: isComplete, Status: t.getForwardedStatus(table)}
-		if isComplete {
-			forwarded.Streams = slices.Collect(maps.Values(table.byHostID))
-		}
-		list = append(list, forwarded)
 	}
 	return list
+}
+
+// addForwardedTable includes the streams of a silent replica, whose next report then needs no complete table.
+func (t *Tracker) addForwardedTable(report *Report, source streamSource) {
+	if !t.isForwarding {
+		return
+	}
+	report.Forwarded = append(report.Forwarded, t.newForwardedTable(source))
+	if !t.isActive(source) {
+		report.Forwarded = append(report.Forwarded, &ForwardedStreams{ReplicaName: source.replicaName, Suspended: true})
+	}
+}
+
+func (t *Tracker) newForwardedTable(source streamSource) *ForwardedStreams {
+	table := t.streams[source]
+	return &ForwardedStreams{
+		ReplicaName: source.replicaName, Streams: slices.Collect(maps.Values(table.byHostID)), Complete: true, Status: t.getForwardedStatus(table),
+	}
 }
 
 // getForwardedStatus does not count a stall of this replica against the one that has table.

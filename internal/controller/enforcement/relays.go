@@ -13,8 +13,8 @@ import (
 // leader's it learns the other relays' streams and loads. So the messages grow linearly with the relays. See journal/relays.md.
 
 const (
-	// relayVersionInterval limits the applied versions that a voter sends to each relay: one per interval, on average.
-	relayVersionInterval = 10 * time.Microsecond
+	// relayVersionInterval limits the applied versions that a voter sends to all relays together: one per interval, on average.
+	relayVersionInterval = 4 * time.Microsecond
 	// maxRelayReportRate is the most reports per second that all relays together send to a voter.
 	maxRelayReportRate = 3 * maxReportRate
 )
@@ -34,8 +34,6 @@ type relayExchange struct {
 	// relayVersions is keyed by host id. It was last sent at relayVersionTime.
 	relayVersions    map[uint64]uint64
 	relayVersionTime time.Time
-	// incompleteRelays need a complete report.
-	incompleteRelays map[string]bool
 }
 
 func (x *relayExchange) listRelays() []string {
@@ -55,13 +53,15 @@ func (t *Tracker) IsRelay(replicaName string) bool {
 
 func (t *Tracker) reportsToRelays() bool { return len(t.listRelays()) > 0 && !t.IsRelay(LocalReplica) }
 
+// setRelays resends to a new relay, which has missed the reports to relays since its connection.
 func (t *Tracker) setRelays(names []string) {
+	previousNames := t.listRelays()
+	t.relayNames.Store(&names)
 	for _, name := range names {
-		if !slices.Contains(t.listRelays(), name) {
-			t.incompleteRelays[name] = true
+		if !slices.Contains(previousNames, name) {
+			t.planResend(name)
 		}
 	}
-	t.relayNames.Store(&names)
 }
 
 // broadcastToVoters also reaches the replicas that will vote once they have caught up.
@@ -80,42 +80,31 @@ func (t *Tracker) collectForRelays(report *Report) {
 	}
 }
 
-func (t *Tracker) sendRelayReports() {
-	for name, payload := range t.takeRelayReports() {
-		t.transport.Send(name, payload)
+func (t *Tracker) sendRelayReport() {
+	if payload := t.takeRelayReport(); payload != nil {
+		for _, name := range t.listRelays() {
+			t.transport.Send(name, payload)
+		}
 	}
 }
 
-// takeRelayReports returns the encoded report for each relay, by name.
-func (t *Tracker) takeRelayReports() map[string][]byte {
+// takeRelayReport returns nil unless this replica reports to relays.
+func (t *Tracker) takeRelayReport() []byte {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	report := &t.relayReport
 	defer report.Reset()
-	defer clear(t.incompleteRelays)
 	if !t.reportsToRelays() {
 		return nil
 	}
-	if time.Since(t.relayVersionTime) >= time.Duration(len(t.relayVersions))*relayVersionInterval {
+	if time.Since(t.relayVersionTime) >= time.Duration(len(t.relayVersions)*len(t.listRelays()))*relayVersionInterval {
 		for hostID, version := range t.relayVersions {
 			report.addVersion(hostID, version)
 		}
 		clear(t.relayVersions)
 		t.relayVersionTime = time.Now()
 	}
-	changes := t.encodeBroadcast(report)
-	var complete []byte
-	if len(t.incompleteRelays) > 0 {
-		t.completeReport(report)
-		complete = t.encodeBroadcast(report)
-	}
-	payloads := map[string][]byte{}
-	for _, name := range t.listRelays() {
-		if payloads[name] = changes; t.incompleteRelays[name] {
-			payloads[name] = complete
-		}
-	}
-	return payloads
+	return t.encodeBroadcast(report)
 }
 
 // FindCongestedNetworks returns the networks that most of the reporting relays with switches call congested. They have similar

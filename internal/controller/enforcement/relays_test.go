@@ -86,3 +86,38 @@ func TestNetworkIsCongestedOnlyIfMostRelaysSaySo(t *testing.T) {
 		require.Empty(t, n.trackers["follower"].FindCongestedNetworks())
 	})
 }
+
+func TestNewLeaderPacesTheStreamsThatItForwards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const relayCount, hostCount, electionTimeout = 12, 12_000, 300 * time.Millisecond
+		n, relays := startWithRelays(t, relayCount)
+		n.trackers["leader"].SetForwarding(false)
+		for hostID := range uint64(hostCount) {
+			relays[hostID%relayCount].SetStream(&Stream{
+				HostId: 1 + hostID, State: StreamState_APPLYING, ProcessId: 1, InstallationId: 1, TunnelAddress: "192.0.2.100:6081", SoftwareVersion: "development",
+			})
+		}
+		advanceTime(time.Second)
+		require.Nil(t, relays[1].ListStreams(1)["relay-0"])
+
+		n.sentByteCount.Store(0)
+		n.trackers["follower"].SetForwarding(true)
+		advanceTime(electionTimeout)
+		require.Less(t, n.sentByteCount.Load(), int64(3<<20))
+		advanceTime(2 * time.Second)
+		require.Greater(t, n.sentByteCount.Load(), int64(7<<20))
+		for _, relay := range relays[1:] {
+			require.Len(t, relay.CountStreams(), relayCount+2)
+			require.Equal(t, hostCount/relayCount, relay.CountStreams()["relay-0"])
+		}
+
+		// The unclosed streams no longer fit into the first report.
+		for _, name := range n.relayNames {
+			n.trackers["follower"].ResendState(name)
+		}
+		advanceTime(keepaliveInterval)
+		require.False(t, relays[9].HasCompleteReport("follower"))
+		advanceTime(2 * time.Second)
+		require.True(t, relays[9].HasCompleteReport("follower"))
+	})
+}

@@ -3,7 +3,6 @@ package enforcement
 import (
 	"iter"
 	"maps"
-	"slices"
 	"strings"
 	"time"
 )
@@ -26,7 +25,7 @@ type streamTable struct {
 	lastReportTime  time.Time
 	lastAdvanceTime time.Time // When a report last raised an applied version.
 	isSuspended     bool      // The replica is silent, so its streams count as disconnected.
-	isComplete      bool      // A complete report has arrived.
+	isComplete      bool      // A whole resend has arrived.
 	Condition                 // As in its last broadcast.
 	// forwardedStatus is the leader's latest, if the table is forwarded. It may be nil.
 	forwardedStatus *ForwardedStatus
@@ -188,11 +187,13 @@ func (t *Tracker) mergeDirectStreams(replicaName string, report *Report) {
 		t.streams[source].Condition = decodeCondition(report, report.CongestedNetworkIds)
 		t.streams[source].AreRelaysLagging = report.AreRelaysLagging
 	}
-	if report.Complete || !wasActive {
-		streams := slices.Collect(maps.Values(t.streams[source].byHostID))
-		t.forwardStreams(&ForwardedStreams{ReplicaName: replicaName, Streams: streams, Complete: true, Status: t.getForwardedStatus(t.streams[source])})
-	} else if len(report.Streams) > 0 {
-		t.forwardStreams(&ForwardedStreams{ReplicaName: replicaName, Streams: report.Streams})
+	if report.Complete || report.EndsResend {
+		t.streams[source].isComplete = !report.BeginsResend || report.EndsResend
+	}
+	if report.Complete && t.isForwarding {
+		t.forwardStreams(t.newForwardedTable(source))
+	} else if len(report.Streams) > 0 || !wasActive {
+		t.forwardStreams(&ForwardedStreams{ReplicaName: replicaName, Streams: report.Streams, Status: t.getForwardedStatus(t.streams[source])})
 	}
 }
 
@@ -201,7 +202,6 @@ func (t *Tracker) mergeStreams(source streamSource, streams []*Stream, isComplet
 	table := t.streams[source]
 	if table == nil || isComplete {
 		table = newStreamTable()
-		table.isComplete = isComplete
 		t.streams[source] = table
 	}
 	for _, stream := range streams {

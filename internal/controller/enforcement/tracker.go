@@ -55,6 +55,7 @@ type Tracker struct {
 	// stallEndTime is that of the last keepalive that was overdue.
 	keepaliveTime, stallEndTime time.Time
 	relayExchange
+	resendQueue
 }
 
 // NewTracker returns a tracker that knows no applied version.
@@ -68,7 +69,8 @@ func NewTracker(transport Transport, registerer prometheus.Registerer) *Tracker 
 		pageReports:     make(chan peerReport, replyQueueLength),
 		streams:         map[streamSource]*streamTable{localSource: newStreamTable()},
 		unclosedStreams: map[uint64]streamHistory{},
-		relayExchange:   relayExchange{relayVersions: map[uint64]uint64{}, incompleteRelays: map[string]bool{}},
+		relayExchange:   relayExchange{relayVersions: map[uint64]uint64{}},
+		resendQueue:     newResendQueue(),
 		queries:         map[uint64]chan peerReport{},
 		lastQueryID:     rand.Uint64N(1 << 62), // A late reply to an earlier process must match no query.
 	}

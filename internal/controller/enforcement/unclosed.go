@@ -68,18 +68,18 @@ func (t *Tracker) findConnectedStream(hostID uint64) *Stream {
 	return nil
 }
 
-// listUnclosedStreams omits, on a relay, the streams that their own replicas report. A restarted voter would get them from every relay.
-func (t *Tracker) listUnclosedStreams() (streams []*Stream, refutations []*Refutation) {
+// addUnclosedStreams omits, on a relay, the streams that their own replicas report. A restarted voter would get them from every relay.
+func (t *Tracker) addUnclosedStreams(report *Report, hostIDs []uint64) {
 	isRelay := t.IsRelay(LocalReplica)
-	for hostID, h := range t.unclosedStreams {
+	for _, hostID := range hostIDs {
+		h := t.unclosedStreams[hostID]
 		if h.unclosedStream != nil && (!isRelay || h.unclosedStream != t.findConnectedStream(hostID)) {
-			streams = append(streams, h.unclosedStream)
+			report.UnclosedStreams = append(report.UnclosedStreams, h.unclosedStream)
 		}
 		if h.refutation != nil {
-			refutations = append(refutations, h.refutation)
+			report.Refutations = append(report.Refutations, h.refutation)
 		}
 	}
-	return streams, refutations
 }
 
 // adoptUnclosedStreams tells a new or restarted tracker what another one saw before.

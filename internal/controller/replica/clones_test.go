@@ -221,7 +221,7 @@ func (c *cluster) restartWithDelayedReports(index int) (deliverReports func()) {
 	return func() {
 		isDelivering.Store(true)
 		for _, replica := range c.replicas {
-			replica.Tracker().ResendState("any voter")
+			replica.Tracker().ResendState(c.members[index].Name)
 		}
 	}
 }
