@@ -20,7 +20,8 @@ export function createVersionLink(version, tenant) {
 
 /** @param {HistoryEntry} entry */
 function describeOperations({ operations, operation_count: count }) {
-  const texts = operations.slice(0, MAX_LISTED_OPERATIONS).map(({ type, tenant, name }) => `${type} ${[tenant, name].filter(Boolean).join("/")}`);
+  const texts = operations.slice(0, MAX_LISTED_OPERATIONS).map(({ type, tenant, name }) =>
+    `${type} ${[!type.startsWith("peering_") && tenant, name].filter(Boolean).join("/")}`);
   return texts.join(", ") + (count > texts.length ? ` and ${formatNumber(count - texts.length)} more` : "");
 }
 

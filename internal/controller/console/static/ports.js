@@ -54,7 +54,7 @@ export async function loadPort({ name: tenant, partName, view }) {
     callApi(path), loadPart(view, "status", () => callApi([...path, "status"])), loadPart(view, "usage", () => callApi([...path, "usage"])),
   ]);
   return () => [
-    createElement("h1", {}, createLink("tenants", tenant), "/", port.name, ...createStateBadges(port),
+    createElement("h1", {}, createLink("tenants", tenant), createElement("span", {}, "/"), port.name, ...createStateBadges(port),
       createElement("span", { class: "tabs" }, createTraceLink(tenant, port))),
     createSection("Problems", renderStatus(({ problems }) => problems.length === 0 ? createBadge("ok", "no problem is known") : createTable(problems, {
       Reason: (problem) => createBadge("error", problem.reason),

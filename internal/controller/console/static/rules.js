@@ -60,7 +60,7 @@ export async function loadNetwork({ name: tenant, partName, view }) {
       return createHitSummary(hits);
     });
     return [
-      createElement("h1", {}, createLink("tenants", tenant), "/", network.name),
+      createElement("h1", {}, createLink("tenants", tenant), createElement("span", {}, "/"), network.name),
       createFilteredSection(view, "Rules", rules, { ...columns, ...hitColumns }, summary),
       createSection("Configuration", createFieldList(network, { version: createVersionLink(network.version, tenant) })),
     ];

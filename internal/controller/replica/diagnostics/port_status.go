@@ -140,6 +140,8 @@ func (c *Client) queryPort(ctx context.Context, hosts []*intent.Host, portID uin
 // describeGuestProblem uses only the id and the MAC of port.
 func describeGuestProblem(report *protocol.PortReport, port *client.Port) (_ client.PortProblem, exists bool) {
 	switch {
+	case !report.IsBound:
+		return newProblem(reasonNoDevice, "the port is not yet in its switch's table"), true
 	case !report.HasDevice:
 		return newProblem(reasonNoDevice, "the switch has not created device fp%x", port.ID), true
 	case !report.HasGuest:

@@ -7,29 +7,36 @@ import (
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-// An accountant gives the controller the most work that real switches could: every port has new usage in every report. Its bytes are
-// the microseconds since the switch started.
+// An accountant gives the controller the most work that real switches could: new usage in every report. An emulated table has no index
+// of local ports, so each segment stands for one, with the host's id. Its bytes are the microseconds since the switch started.
 type accountant struct{ startTime time.Time }
 
 // ReportUsage implements protocol.Accountant.
 func (a accountant) ReportUsage(table *flowtable.Table, _ uint64) *protocol.UsageReport {
 	byteCount := uint64(time.Since(a.startTime).Microseconds())
 	report := &protocol.UsageReport{Id: byteCount}
-	for _, portID := range table.ListChangedLocalPorts(nil) {
-		endpoint, _ := table.GetLocalEndpoint(portID)
-		report.Records = append(report.Records, &protocol.UsageRecord{
-			TenantId: table.GetTenantID(endpoint.NetworkID), PortId: portID, CounterId: uint64(a.startTime.UnixNano()),
-			InternalSentBytes: byteCount, OutsideSentBytes: byteCount / 4, OutsideReceivedBytes: byteCount / 8,
-		})
+	for segment := range table.Segments() {
+		if tenantID := table.GetTenantID(segment.NetworkID()); tenantID != 0 {
+			report.Records = append(report.Records, &protocol.UsageRecord{
+				TenantId: tenantID, PortId: table.HostID(), CounterId: uint64(a.startTime.UnixNano()) + segment.NetworkID(),
+				InternalSentBytes: byteCount, OutsideSentBytes: byteCount / 4, OutsideReceivedBytes: byteCount / 8,
+			})
+		}
 	}
 	return report
 }
 
 // ReportPort implements protocol.Accountant.
-func (accountant) ReportPort(table *flowtable.Table, portID uint64) (*protocol.PortReport, error) {
-	_, isBound := table.GetLocalEndpoint(portID)
-	return &protocol.PortReport{IsBound: isBound, HasDevice: isBound, HasGuest: isBound}, nil
+func (accountant) ReportPort(*flowtable.Table, uint64) (*protocol.PortReport, error) {
+	return &protocol.PortReport{IsBound: true, HasDevice: true, HasGuest: true}, nil
 }
 
-// ReportRuleHits implements protocol.Accountant.
-func (accountant) ReportRuleHits(uint64) *protocol.RuleHitReport { return new(protocol.RuleHitReport) }
+// ReportRuleHits implements protocol.Accountant. The ids need not be those of rules.
+func (accountant) ReportRuleHits(networkID uint64) *protocol.RuleHitReport {
+	const ruleCount = 20
+	report := new(protocol.RuleHitReport)
+	for index := range uint64(ruleCount) {
+		report.Rules = append(report.Rules, &protocol.RuleHits{RuleId: networkID + index, PacketCount: 1, ByteCount: 60})
+	}
+	return report
+}
