@@ -67,6 +67,14 @@ groups:
         annotations:
           summary: Replica {{ $labels.instance }} cannot write its data directory.
 
+      - alert: FabricUsageNotStored
+        expr: fabric_usage_catching_up == 1 or rate(fabric_usage_failed_collections_total[5m]) > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: Replica {{ $labels.instance }} lacks usage records, or cannot store them on a majority.
+
       - alert: FabricCommittedChangeLost
         expr: >-
           fabric_consensus_diverged_witnesses_total > 0

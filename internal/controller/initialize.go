@@ -15,6 +15,7 @@ import (
 	"norvale.example/fabric/internal/controller/api"
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/usagestore"
 	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/platform/faultinject"
 	"norvale.example/fabric/internal/platform/wallclock"
@@ -59,6 +60,7 @@ type newCluster struct {
 	state         *intent.State
 	epoch         uint64
 	formerMembers []consensus.Member
+	usage         []byte
 }
 
 // checkAuthority accepts the expired CA of a backup, because only the restored directory can take a renewed certificate.
@@ -84,6 +86,9 @@ func createCluster(directory string, settings Settings, cluster newCluster) erro
 		Operations: []client.Operation{{Type: client.OperationTokenCreate, Token: &token}},
 	})
 	if err != nil {
+		return err
+	}
+	if err := usagestore.ImportRecords(filepath.Join(directory, UsageDirectoryName), cluster.usage); err != nil {
 		return err
 	}
 	err = consensus.Bootstrap(consensus.BootstrapConfig{

@@ -52,7 +52,7 @@ func TestRestoreAcceptsAnExpiredCA(t *testing.T) {
 	authority := newModifiedAuthority(t, func(c *x509.Certificate) { c.NotAfter = time.Now().AddDate(0, -1, 0) })
 	path := filepath.Join(t.TempDir(), "backup")
 	_, err := backup.Save(path, func(file io.Writer) error {
-		return backup.Write(file, backup.Manifest{CreatedAt: time.Now().AddDate(0, -2, 0)}, authority, intent.NewState().Snapshot())
+		return backup.Write(file, backup.Manifest{CreatedAt: time.Now().AddDate(0, -2, 0)}, authority, intent.NewState().Snapshot(), nil)
 	})
 	require.NoError(t, err)
 	_, err = controller.Restore(t.Context(), t.TempDir(), newValidSettings(), path, 0, nil)

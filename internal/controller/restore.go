@@ -53,6 +53,7 @@ func Restore(ctx context.Context, directory string, settings Settings, path stri
 		state:              archive.State,
 		epoch:              restore.Version,
 		formerMembers:      archive.Members,
+		usage:              archive.Usage,
 	})
 }
 

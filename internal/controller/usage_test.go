@@ -134,3 +134,21 @@ func TestTotalThatOnlyOneVoterHadNeverDecreases(t *testing.T) {
 		require.EqualValues(t, 100, f.readTotal(f.Replicas[1]))
 	})
 }
+
+func TestRestoredClusterHasTheUsageOfItsBackup(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		f := startUsageFixture(t)
+		f.reportUsage(1, 100)
+		time.Sleep(time.Second) // The third voter stores it too.
+		path, directory := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+		file, err := os.Create(path)
+		require.NoError(t, err)
+		defer file.Close()
+		require.NoError(t, f.Client.DownloadSnapshot(t.Context(), file, client.SnapshotOptions{}))
+		f.Cluster = controllertest.StartFromDirectory(t, directory, f.Token, func(settings controller.Settings) {
+			_, err := controller.Restore(t.Context(), directory, settings, path, 0, nil)
+			require.NoError(t, err)
+		})
+		require.EqualValues(t, 100, f.readTotal(f.Replicas[0]))
+	})
+}

@@ -56,7 +56,7 @@ func TestOperatorConsole(t *testing.T) {
 	b.signIn("invalid-token")
 	b.waitForText("unknown or revoked")
 	b.signIn(token)
-	b.waitForText("auditor (read-only)", "leader", "follower", "3 / 3", "Every change is enforced.")
+	b.waitForText("auditor (read-only)", "leader", "follower", "3 / 3", "Every change is enforced.", "SHA-256")
 	testutil.WaitUntil(t, "the chart has two series", func() bool {
 		putRule(t, fabric)
 		return b.evaluate("document.querySelectorAll('.chart path').length") == "2"

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/hmac"
+	"io"
 	"net/http"
 
 	"norvale.example/fabric/client"
@@ -63,7 +64,8 @@ func (s *server) serveSnapshot(r *request) error {
 	s.Logger.Info("backup requested", "version", snapshot.Version(), "token", r.actor.Name)
 	node := s.Replica.Consensus()
 	manifest := backup.Manifest{CreatedAt: wallclock.Now(), Members: node.GetMembers(), HighestEpoch: node.GetHighestEpoch()}
-	if err := backup.Write(downloadWriter{r}, manifest, s.Replica.GetAuthority(), snapshot); err != nil {
+	writeUsage := func(file io.Writer) error { return s.Usage.ExportRecords(r.Context(), file) }
+	if err := backup.Write(downloadWriter{r}, manifest, s.Replica.GetAuthority(), snapshot, writeUsage); err != nil {
 		s.Logger.Warn("backup download failed", "error", err)
 		panic(http.ErrAbortHandler)
 	}

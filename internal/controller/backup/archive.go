@@ -1,7 +1,8 @@
 // Package backup reads and writes backups of the intent database.
 //
-// A backup is a ZIP archive with manifest.json, the certificate authority (ca.pem, ca-key.pem) and
-// the state at one version (intent.snapshot). It holds the authority so that hosts and clients keep
+// A backup is a ZIP archive with manifest.json, the certificate authority (ca.pem, ca-key.pem), the state at one version
+// (intent.snapshot) and, from 0.4.0, the usage records (usage.records).
+// It holds the authority so that hosts and clients keep
 // their certificates after a restore, and must therefore be kept as secret as the authority's key.
 package backup
 
@@ -32,6 +33,7 @@ const (
 	certificateName = "ca.pem"
 	keyName         = "ca-key.pem"
 	stateName       = "intent.snapshot"
+	usageName       = "usage.records"
 )
 
 // A Manifest describes a backup.
@@ -51,16 +53,21 @@ type Archive struct {
 	Manifest
 	Authority *pki.Authority
 	State     *intent.State
+	// Usage is what the writeUsage of Write has written.
+	Usage []byte
 }
 
-// Write streams a backup of snapshot. It sets the FormatVersion and Version of manifest.
-func Write(destination io.Writer, manifest Manifest, authority *pki.Authority, snapshot *intent.Snapshot) error {
+// Write streams a backup of snapshot. It sets the FormatVersion and Version of manifest. writeUsage may be nil.
+func Write(destination io.Writer, manifest Manifest, authority *pki.Authority, snapshot *intent.Snapshot, writeUsage func(io.Writer) error) error {
 	manifest.FormatVersion, manifest.Version = formatVersion, snapshot.Version()
 	writeBytes := func(data []byte) func(io.Writer) error {
 		return func(file io.Writer) error {
 			_, err := file.Write(data)
 			return err
 		}
+	}
+	if writeUsage == nil {
+		writeUsage = writeBytes(nil)
 	}
 	archive := zip.NewWriter(destination)
 	// A serving replica does this work, so speed matters more than size.
@@ -75,6 +82,7 @@ func Write(destination io.Writer, manifest Manifest, authority *pki.Authority, s
 		{certificateName, writeBytes(authority.CertificatePEM())},
 		{keyName, writeBytes(authority.KeyPEM())},
 		{stateName, snapshot.Encode},
+		{usageName, writeUsage},
 	} {
 		header := &zip.FileHeader{Name: entry.name, Method: zip.Deflate, Modified: manifest.CreatedAt}
 		header.SetMode(0o600)
@@ -119,6 +127,11 @@ func readArchive(path string, decodesState bool) (archive Archive, err error) {
 	}
 	if err == nil {
 		err = archive.readState(files, decodesState)
+	}
+	if err == nil {
+		if archive.Usage, err = fs.ReadFile(files, usageName); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
 	}
 	if err != nil {
 		return Archive{}, fmt.Errorf("read backup %s: %w", path, err)

@@ -23,7 +23,7 @@ func encodeBackup(t testing.TB) []byte {
 	_, err = state.Apply(&intent.Command{Actor: intent.SystemActor, Time: time.Now(), Operations: []client.Operation{operation}})
 	require.NoError(t, err)
 	var encoded bytes.Buffer
-	require.NoError(t, Write(&encoded, Manifest{CreatedAt: time.Now()}, authority, state.Snapshot()))
+	require.NoError(t, Write(&encoded, Manifest{CreatedAt: time.Now()}, authority, state.Snapshot(), nil))
 	return encoded.Bytes()
 }
 

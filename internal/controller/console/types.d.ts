@@ -96,9 +96,14 @@ interface HistoryEntry {
   version: number; time: string; actor: string; operation_count: number; operations: { type: string; tenant?: string; name?: string }[];
 }
 
-interface Version extends HistoryEntry { changes: ResourceChange[] }
+interface Version extends HistoryEntry { changes: ResourceChange[]; next?: string }
 
 interface ResourceChange { kind: string; tenant?: string; name: string; before: Record<string, unknown> | null; after: Record<string, unknown> | null }
+
+interface AuthorityStatus {
+  phase: string; authorities: { role: string; subject: string; sha256: string; expires_at: string }[];
+  pending_replicas?: { name: string }[]; pending_hosts?: { name: string }[]; pending_host_count: number;
+}
 
 interface Enforcement { enforced: boolean; pending: { host: string; reason: string }[] }
 

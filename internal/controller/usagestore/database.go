@@ -179,19 +179,24 @@ func (c *cursor) listRecords(tenantIDs []uint64, after *protocol.UsageRecord) (r
 		} else if tenantID == after.GetTenantId() {
 			first = append(newRecordKey(after), 0)
 		}
-		c.scan(first, newKey(prefixRecord, tenantID+1), func(key []byte) bool {
-			if hasMore = len(records) == maxRecordCount; !hasMore {
-				var value Bytes
-				c.decodeValue(value[:])
-				records = append(records, value.ToRecord(tenantID, getKeyID(key, 1), getKeyID(key, 2)))
-			}
-			return !hasMore
-		})
-		if hasMore {
-			break
+		if c.appendRecords(&records, first, newKey(prefixRecord, tenantID+1)) {
+			return records, true
 		}
 	}
-	return records, hasMore
+	return records, false
+}
+
+// appendRecords fills records up to maxRecordCount from a range of keys.
+func (c *cursor) appendRecords(records *[]*protocol.UsageRecord, first, end []byte) (hasMore bool) {
+	c.scan(first, end, func(key []byte) bool {
+		if hasMore = len(*records) == maxRecordCount; !hasMore {
+			var value Bytes
+			c.decodeValue(value[:])
+			*records = append(*records, value.ToRecord(getKeyID(key, 0), getKeyID(key, 1), getKeyID(key, 2)))
+		}
+		return !hasMore
+	})
+	return hasMore
 }
 
 func (c *cursor) listPortIDs(tenantID, afterPortID uint64, limit int) (portIDs []uint64, hasMore bool) {

@@ -1,6 +1,7 @@
 package usagestore
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -114,6 +115,15 @@ func TestPagesCoverEveryRecordAndPort(t *testing.T) {
 		query.RecordsAfter = records[len(records)-1]
 	}
 	require.Equal(t, mergeDuplicates(request.Records), records)
+	var exported bytes.Buffer
+	require.NoError(t, store.ExportRecords(t.Context(), &exported))
+	directory := filepath.Join(t.TempDir(), "imported")
+	require.NoError(t, ImportRecords(directory, exported.Bytes()))
+	require.Error(t, ImportRecords(directory, exported.Bytes()[:exported.Len()-1]))
+	store, _ = startStore(t, directory)
+	totals, err := store.Serve(t.Context(), &Request{Totals: []*protocol.UsageRecord{{TenantId: 3}}})
+	require.NoError(t, err)
+	require.EqualValues(t, len(records)/3, totals.Totals[0].InternalSentBytes)
 	page, err := store.ListPortIDs(t.Context(), 2, 5, 3)
 	require.NoError(t, err)
 	require.Equal(t, IDPage{IDs: []uint64{6, 7, 8}, HasMore: true}, page)

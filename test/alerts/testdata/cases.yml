@@ -231,6 +231,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="FabricReplicaStorageFailed"}', value: 1}
           - {labels: '{alertname="FabricSwitchStoreFailed"}', value: 1}
+  - name: no majority stores the usage
+    interval: 1m
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x40}
+      - {series: 'fabric_usage_failed_collections_total', values: 0+30x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="FabricUsageNotStored"}', value: 1}
   - name: a certificate is not renewed
     interval: 5s
     input_series:

@@ -48,9 +48,10 @@ export async function loadHistory({ identity, query }) {
 /** @type {PageLoader} */
 export async function loadVersion({ name, query, view }) {
   const tenant = query.get("tenant") ?? "";
+  const after = query.get("after") ?? "";
   /** @type {[Version, PartRenderer<Enforcement>]} */
   const [version, renderEnforcement] = await Promise.all([
-    callApi(["versions", name], undefined, tenant ? { tenant } : undefined),
+    callApi(["versions", name], undefined, { ...tenant && { tenant }, ...after && { after } }),
     loadPart(view, "enforcement", () => callApi(["versions", name, "enforcement"])),
   ]);
   return () => [
@@ -63,7 +64,8 @@ export async function loadVersion({ name, query, view }) {
       Tenant: (change) => change.tenant ? createLink("tenants", change.tenant) : "",
       Change: ({ before, after }) => !before ? createBadge("ok", "created") : after ? createBadge("info", "updated") : createBadge("error", "deleted"),
       Difference: createDifference,
-    }, "The version changed no resource that this token may read.", getTableState(view, "Changes"))),
+    }, "The version changed no resource that this token may read.", getTableState(view, "Changes")),
+    version.next ? createElement("a", { href: getAddress(["history", name], { tenant, after: version.next }) }, "Further changes") : ""),
   ];
 }
 

@@ -3,9 +3,10 @@
 import { callApi, listItems } from "./api.js";
 import { createLatencyChart } from "./chart.js";
 import { createBadge, createElement, createLink, createNote, createSection, createStatistics } from "./dom.js";
-import { formatDuration, formatNumber, formatTime } from "./format.js";
+import { formatDateTime, formatDuration, formatNumber, formatTime } from "./format.js";
 import { createVersionLink } from "./history.js";
 import { getLagSeverity } from "./hosts.js";
+import { loadPart } from "./pending.js";
 import { createTable } from "./table.js";
 
 const MAX_PENDING_ROWS = 10;
@@ -14,9 +15,11 @@ const MAX_PENDING_ROWS = 10;
 const SEVERITY_BY_ROLE = { leader: "info", follower: "ok", relay: "ok", unreachable: "error", storage_failed: "error" };
 
 /** @type {PageLoader} */
-export async function loadOverview() {
-  /** @type {[ClusterStatus, PendingChangeList, LatencySample[]]} */
-  const [status, pendingChanges, allSamples] = await Promise.all([callApi(["status"]), callApi(["pending"]), listItems(["latency"])]);
+export async function loadOverview({ view }) {
+  /** @type {[ClusterStatus, PendingChangeList, LatencySample[], PartRenderer<AuthorityStatus>]} */
+  const [status, pendingChanges, allSamples, renderAuthority] = await Promise.all([
+    callApi(["status"]), callApi(["pending"]), listItems(["latency"]), loadPart(view, "authority", () => callApi(["authority"])),
+  ]);
   const samples = allSamples.filter((sample) => sample.change_count > 0);
   const lastSample = samples.at(-1);
   const voters = status.replicas.filter((replica) => !replica.relay);
@@ -37,7 +40,22 @@ export async function loadOverview() {
     createTunnelSection(status),
     createElement("div", { class: "columns" }, createReplicaSection("Replicas", voters), createPendingSection(pendingChanges)),
     relays.length === 0 ? "" : createReplicaSection(`Relays (${relays.length})`, relays),
+    createSection("Certificate authority", renderAuthority(createAuthorityStatus)),
   ];
+}
+
+/** @param {AuthorityStatus} status */
+function createAuthorityStatus(status) {
+  const hosts = (status.pending_hosts ?? []).slice(0, MAX_PENDING_ROWS);
+  const replicas = status.pending_replicas ?? [];
+  return createElement("div", {}, createTable(status.authorities, {
+    Role: (authority) => authority.role,
+    Subject: (authority) => authority.subject,
+    Expires: (authority) => formatDateTime(authority.expires_at),
+    "SHA-256": (authority) => createElement("span", { class: "wide" }, authority.sha256),
+  }), status.phase === "steady" && hosts.length + replicas.length === 0 ? "" : createElement("p", { class: "links" },
+    createBadge("warning", `rotation: ${status.phase}`), `Pending on ${formatNumber(replicas.length)} replicas and ${formatNumber(status.pending_host_count)} hosts`,
+    ...replicas.map(({ name }) => createElement("span", {}, name)), ...hosts.map(({ name }) => createLink("hosts", name))));
 }
 
 /** @param {LatencySample} [sample] */

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -122,6 +123,19 @@ func (s *Service) ListSamples(ctx context.Context, tenantID uint64, resolutionIn
 	defer cancel()
 	samples, err := s.store.ListSamples(ctx, tenantID, resolutionIndex)
 	return samples, markUnavailable(err)
+}
+
+// ExportRecords writes this voter's records for a backup. A failed store must not prevent a backup, so only the writer's errors count.
+func (s *Service) ExportRecords(ctx context.Context, destination io.Writer) error {
+	if s.Replica.IsRelay() {
+		return nil
+	}
+	err := s.store.ExportRecords(ctx, destination)
+	if errors.Is(err, usagestore.ErrUnreadable) && ctx.Err() == nil {
+		s.Logger.Warn("the backup lacks usage records", "error", err)
+		return nil
+	}
+	return err
 }
 
 func markUnavailable(err error) error {
