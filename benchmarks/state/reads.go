@@ -83,6 +83,8 @@ func (b *benchmark) prepareReads(ctx context.Context) ([]string, error) {
 		tenant + "/enforcement", "/v1/history", fmt.Sprint("/v1/history?before=", version), "/v1/history?tenant=" + largest,
 		"/v1/history?tenant=" + busiest, fmt.Sprint("/v1/history?after=1&tenant=", tenants[len(tenants)/2].Name),
 		fmt.Sprint("/v1/versions/", version/2), "/v1/versions/3", fmt.Sprint("/v1/versions/", version/2, "/enforcement"),
+		"/v1/search?query=absent", "/v1/search?query=" + policy.Ports[0].MAC, "/v1/search?query=absent&tenant=" + largest,
+		fmt.Sprint(tenant, "/policy?version=", version-1), "/v1/authority",
 		"/v1/watch", "/v1/watch?tenant=" + largest, "/v1/snapshot",
 	}, nil
 }
