@@ -14,4 +14,4 @@ The target policy is adjusted before planning, so that ports stay and peerings n
 
 ## Verification
 
-The seeded property test in `internal/policyfile/revert_test.go` reverts random histories, and compares the result with the export of that version.
+`TestRevertOfRandomHistoryRestoresTheExportOrListsTheDifference` reverts seeded random histories, and compares the result with the export of that version.

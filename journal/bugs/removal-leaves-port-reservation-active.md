@@ -3,6 +3,7 @@
 `dpkg --purge` left `fabric-switch-ports.service` active.
 
 - **Status:** fixed
+- **Found by:** a review of operators' tasks.
 - **Symptom:** systemd listed an active unit whose file was gone.
 - **Cause:** `prerm` did not stop that unit, which remains active after its process exits.
 - **Fix:** `prerm` stops it.

@@ -48,7 +48,7 @@ var defects = []defect{
 	},
 	{
 		name: "any port may send from a routed address", directory: "internal/wire/flowtable", function: "isRoutedSource",
-		code: "return t.isOutsideAddress(source.NetworkID, address)", profile: "routes", expectedCheck: checker.CheckIsolation,
+		code: "return t.IsOutsideAddress(source.NetworkID, address)", profile: "routes", expectedCheck: checker.CheckIsolation,
 	},
 	{
 		name: "a routed address has the groups of its next hop", directory: "internal/wire/flowtable", function: "newPolicyEnd",

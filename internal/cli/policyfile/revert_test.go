@@ -1,6 +1,7 @@
 package policyfile
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
@@ -77,7 +78,8 @@ func (f *revertFixture) rewindPolicy(version uint64) client.Policy {
 func (f *revertFixture) planRevert(version uint64) *RevertPlan {
 	plan, err := BuildRevertPlan(f.rewindPolicy(version), f.readPolicy(), RevertOptions{Role: f.actor.Role, DryRun: func(operations []client.Operation) error {
 		_, err := f.state.DryRun(f.newCommand(f.actor, operations))
-		if rejection, _ := err.(*intent.Error); rejection != nil && (rejection.Code == intent.CodeStateConflict || rejection.Code == intent.CodeNotFound) {
+		var rejection *intent.Error
+		if errors.As(err, &rejection) && (rejection.Code == intent.CodeStateConflict || rejection.Code == intent.CodeNotFound) {
 			return &client.Problem{Status: http.StatusConflict, Detail: rejection.Message, OperationIndex: &rejection.OperationIndex}
 		}
 		return err
@@ -124,7 +126,9 @@ func (f *revertFixture) requireRevert(past client.Policy) (removedCount, remaini
 		_, err := f.state.Apply(f.newCommand(f.actor, plan.Operations))
 		require.NoError(t, err, "%+v", plan.Changes)
 		_, err = f.state.Apply(f.newCommand(f.actor, plan.Operations))
-		require.Equal(t, intent.CodePreconditionFailed, err.(*intent.Error).Code)
+		var rejection *intent.Error
+		require.ErrorAs(t, err, &rejection)
+		require.Equal(t, intent.CodePreconditionFailed, rejection.Code)
 	}
 	after := f.readPolicy()
 	for _, port := range before.Ports {
