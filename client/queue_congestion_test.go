@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,6 +87,39 @@ func TestRevocationPassesOnlyTheGrowthOfItsCongestedTenant(t *testing.T) {
 			}
 			require.Equal(t, isPrioritized, versions[0] < portCount)
 			require.Equal(t, []uint64{portCount + 2, portCount + 3}, versions[1:])
+		})
+	}
+}
+
+func TestBacklogIsSentInLargerBatchesOnlyWhileTheRoundTripIsLong(t *testing.T) {
+	for roundTripTime, expectedLength := range map[time.Duration]int{
+		50 * time.Millisecond: maxQueueBatchLength, 125 * time.Millisecond: 500, 400 * time.Millisecond: MaxBatchLength,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var version atomic.Uint64
+			lengths := make(chan int, 100)
+			queue := newScriptedQueue(t, QueueOptions{}, func(_ context.Context, batch Batch) *http.Response {
+				time.Sleep(roundTripTime)
+				var body BatchResults
+				for range batch.Transactions {
+					body.Results = append(body.Results, BatchResult{Version: version.Add(1)})
+				}
+				lengths <- len(batch.Transactions)
+				encoded, err := json.Marshal(body)
+				assert.NoError(t, err)
+				return newResponse(http.StatusOK, string(encoded))
+			})
+			var last *Submission
+			for range 3 * MaxBatchLength {
+				last = submitForTenants(t, queue, "a")
+			}
+			_, err := last.WaitForVersion(t.Context())
+			require.NoError(t, err)
+			maxLength := 0
+			for len(lengths) > 0 {
+				maxLength = max(maxLength, <-lengths)
+			}
+			require.Equal(t, expectedLength, maxLength)
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 const (
 	// A replica applies a batch without interruption, so these limits on all batches in flight bound the delay of other senders.
+	// The length grows with a round trip that is long anyway.
 	maxQueueBatchLength = 256
 	maxQueueBatchSize   = 512 << 10
 	// refusalRetryDelay is the time between attempts of the transactions that a tenant's limit refused.
@@ -137,8 +138,8 @@ func (b *batchSender) requeueSubmissions(submissions []*Submission) {
 }
 
 func (b *batchSender) takeBatch() (batch []*Submission) {
-	size := 0
-	for len(b.ready) > 0 && len(batch) < maxQueueBatchLength {
+	size, lengthLimit := 0, b.window.getLengthLimit()
+	for len(b.ready) > 0 && len(batch) < lengthLimit {
 		next := b.ready[0]
 		isProbe := next.awaitsKeyIn(b.congestedKeys)
 		switch {

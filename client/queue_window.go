@@ -18,6 +18,8 @@ const (
 	// maxSuccessorSize keeps the body of a batch with a predecessor below 16 KiB. A replica admits a tenant's larger bodies
 	// one at a time, so one that overtook its predecessor would block it.
 	maxSuccessorSize = 15 << 10
+	// minBacklogRate is the number of transactions a second that a queue with a backlog tries to send, whatever its round trip.
+	minBacklogRate = 4000
 )
 
 // A batchCall is one batch with all of its attempts.
@@ -88,6 +90,17 @@ type batchWindow struct {
 	lastStartTime time.Time
 	// roundTripTime is the duration of the last call.
 	roundTripTime time.Duration
+	// isThrottled is set if the last call has failed, or had a refused transaction.
+	isThrottled bool
+}
+
+// getLengthLimit returns how many transactions may be in flight. With a fixed limit, a replica that answers slowly for a moment would
+// also get fewer changes than are submitted, and the backlog would outlast its cause.
+func (w *batchWindow) getLengthLimit() int {
+	if w.isThrottled {
+		return maxQueueBatchLength
+	}
+	return min(max(int(w.roundTripTime.Seconds()*minBacklogRate), maxQueueBatchLength), MaxBatchLength)
 }
 
 // checkCapacity reports whether a batch of the ready submissions may start now. If time alone will allow it, it returns a timer.
@@ -97,7 +110,7 @@ func (w *batchWindow) checkCapacity(ready []*Submission, sessionWindowSize int) 
 		return true, nil
 	}
 	size := min(sessionWindowSize, maxWindowSize)
-	if w.isClosed || len(w.batches) >= size || w.submissionCount+len(ready) > maxQueueBatchLength || sumEncodedSizes(ready) > maxSuccessorSize {
+	if w.isClosed || len(w.batches) >= size || w.submissionCount+len(ready) > w.getLengthLimit() || sumEncodedSizes(ready) > maxSuccessorSize {
 		return false, nil
 	}
 	// Without pacing, the first few submissions of each round trip would fill the window, and the others would wait for all of it.
@@ -137,7 +150,7 @@ func (w *batchWindow) takeHead() *batchCall {
 	head := w.batches[0]
 	<-head.done
 	w.batches, w.submissionCount = slices.Delete(w.batches, 0, 1), w.submissionCount-len(head.submissions)
-	w.roundTripTime = head.duration
+	w.roundTripTime, w.isThrottled = head.duration, head.err != nil || head.excludesSuccessors()
 	// After a failure the successors are repeated one at a time, and a new one would extend that.
 	w.isClosed = w.isClosed || head.err != nil
 	return head
