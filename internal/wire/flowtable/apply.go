@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+
+	"norvale.example/fabric/internal/wire/packed"
 )
 
 // Errors of Table.Apply, besides ErrMalformed.
@@ -108,6 +111,32 @@ type tableBuilder struct {
 	table    *Table
 	selected *segment
 	modified []*segment
+	// newPages has the entries of selected for as long as that is new and their keys ascend, as in a whole segment. Otherwise it is nil.
+	newPages *packed.Builder
+	lastKey  Key
+}
+
+var pageBuilders = sync.Pool{New: func() any { return new(packed.Builder) }}
+
+// finishNewPages precedes any use of the selected segment's entries.
+func (b *tableBuilder) finishNewPages() {
+	if b.newPages != nil {
+		b.selected.entries = b.newPages.Finish()
+		pageBuilders.Put(b.newPages)
+		b.newPages = nil
+	}
+}
+
+// storeEntry is EntrySet.put on the selected segment.
+func (b *tableBuilder) storeEntry(key Key, entry Entry) (previous Entry) {
+	if b.newPages == nil || key.compare(b.lastKey) <= 0 {
+		b.finishNewPages()
+		return b.selected.put(entry)
+	}
+	b.newPages.Append(string(key.store(new(storedKey))), []byte(entry))
+	b.selected.addToDigest(entry)
+	b.lastKey = key
+	return ""
 }
 
 func newTableBuilder(table *Table) tableBuilder {
@@ -156,10 +185,11 @@ func (b *tableBuilder) executeInstruction(next instruction) error {
 }
 
 func (b *tableBuilder) selectSegment(networkID uint64) {
+	b.finishNewPages()
 	installed, found := b.table.segments.Get(networkID)
 	switch {
 	case !found:
-		b.selected = newSegment(networkID, b.table.revision)
+		b.selected, b.newPages, b.lastKey = newSegment(networkID, b.table.revision), pageBuilders.Get().(*packed.Builder), Key{}
 	case installed.revision != b.table.revision:
 		b.selected = installed.clone(b.table.revision)
 	default:
@@ -171,12 +201,14 @@ func (b *tableBuilder) selectSegment(networkID uint64) {
 }
 
 func (b *tableBuilder) buildIndexes() {
+	b.finishNewPages()
 	for _, modified := range b.modified {
 		modified.finishClassifiers()
 	}
 }
 
 func (b *tableBuilder) removeSegment(networkID uint64) {
+	b.finishNewPages()
 	b.selected = nil
 	removed, found := b.table.segments.Delete(networkID)
 	if !found {
@@ -200,9 +232,9 @@ func (b *tableBuilder) removeSegment(networkID uint64) {
 
 func (b *tableBuilder) putEntry(entry Entry) {
 	entry = Entry(strings.Clone(string(entry))) // An index must not retain the whole part or page.
-	previousDigest := b.selected.digest
-	b.recordChange(b.selected.put(entry), entry, previousDigest)
-	if !entry.Key().Kind.IsEndpoint() {
+	key, previousDigest := entry.Key(), b.selected.digest
+	b.recordChange(b.storeEntry(key, entry), entry, previousDigest)
+	if !key.Kind.IsEndpoint() {
 		return
 	}
 	if endpoint := entry.decodeEndpoint(b.selected.networkID); endpoint.isBoundTo(b.table.hostID) {
@@ -212,6 +244,7 @@ func (b *tableBuilder) putEntry(entry Entry) {
 }
 
 func (b *tableBuilder) deleteEntry(key Key) {
+	b.finishNewPages()
 	previousDigest := b.selected.digest
 	b.recordChange(b.selected.delete(key), "", previousDigest)
 }
