@@ -12,7 +12,9 @@ import (
 const hostShardCount = 64
 
 type host struct {
-	id             uint64
+	id uint64
+	// slot is unique in the table, and low enough to index a slice.
+	slot           int
 	appliedVersion atomic.Uint64
 	isLocal        atomic.Bool
 	// isWatched is set while a change of the two fields above may end the wait of a scan.
@@ -32,7 +34,9 @@ type hostTable [hostShardCount]hostShard
 type hostShard struct {
 	mutex sync.Mutex
 	byID  map[uint64]*host
-	_     [48]byte // Fills a cache line.
+	// addedCount includes the deleted hosts.
+	addedCount int
+	_          [40]byte // Fills a cache line.
 }
 
 // lockShard returns the locked shard of a host.
@@ -58,7 +62,8 @@ func (t *hostTable) getOrAddHost(hostID uint64) *host {
 func (s *hostShard) getOrAddHost(hostID uint64) *host {
 	h := s.byID[hostID]
 	if h == nil {
-		h = &host{id: hostID}
+		h = &host{id: hostID, slot: s.addedCount*hostShardCount + int(hostID%hostShardCount)}
+		s.addedCount++
 		collection.SetMapValue(&s.byID, hostID, h)
 	}
 	return h

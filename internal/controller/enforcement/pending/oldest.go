@@ -35,8 +35,8 @@ func (x *Index) ListOldestVersions(ctx context.Context, hostIDs []uint64) ([]Ver
 	defer lock.release()
 	findOldest := x.searchHostNetworks
 	if len(hostIDs) >= minSweptHostCount {
-		oldestByHost := x.sweepSpans(ctx, lock)
-		findOldest = func(h *host) uint64 { return oldestByHost[h] }
+		oldestBySlot := x.sweepSpans(ctx, lock)
+		findOldest = func(h *host) uint64 { return *oldestBySlot.getElement(h) }
 	}
 	versions := make([]Version, len(hostIDs))
 	for index := 0; index < len(hostIDs) && ctx.Err() == nil; index++ {
@@ -49,8 +49,18 @@ func (x *Index) ListOldestVersions(ctx context.Context, hostIDs []uint64) ([]Ver
 	return versions, ctx.Err()
 }
 
-func (x *Index) sweepSpans(ctx context.Context, lock *longRead) map[*host]uint64 {
-	oldestByHost := map[*host]uint64{}
+// A versionList has a version for each host.slot. A map would be most of a sweep's time.
+type versionList []uint64
+
+// getElement returns a pointer that is valid until the next call.
+func (l *versionList) getElement(h *host) *uint64 {
+	if missingCount := h.slot + 1 - len(*l); missingCount > 0 {
+		*l = append(*l, make([]uint64, missingCount)...)
+	}
+	return &(*l)[h.slot]
+}
+
+func (x *Index) sweepSpans(ctx context.Context, lock *longRead) (oldestBySlot versionList) {
 	for n := range x.unfinished {
 		if lock.yield(); ctx.Err() != nil {
 			break
@@ -58,11 +68,12 @@ func (x *Index) sweepSpans(ctx context.Context, lock *longRead) map[*host]uint64
 		x.visitCount += visitsPerNetwork + len(n.intervals)
 		for _, i := range n.intervals {
 			if i.host.appliedVersion.Load() < n.lastVersion {
-				oldestByHost[i.host] = selectOlder(oldestByHost[i.host], x.findOldestVersion(n, i))
+				oldest := oldestBySlot.getElement(i.host)
+				*oldest = selectOlder(*oldest, x.findOldestVersion(n, i))
 			}
 		}
 	}
-	return oldestByHost
+	return oldestBySlot
 }
 
 func (x *Index) searchHostNetworks(h *host) (oldest uint64) {
