@@ -10,6 +10,7 @@
 package emulator
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -151,8 +152,18 @@ func (s *Service) TakeRecords(_ struct{}, records *Records) error {
 	return nil
 }
 
-// CollectGarbage runs a collection.
+// CollectGarbage runs a collection, and touches the pages up to the heap's next goal. On a virtual machine, their first use was a
+// tenth of an emulator's time in a cold start.
 func (s *Service) CollectGarbage(struct{}, *struct{}) error {
+	const chunkSize = 1 << 20
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	chunks := make([][]byte, (statistics.NextGC-statistics.HeapAlloc)/chunkSize)
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	for index := range chunks {
+		chunks[index] = bytes.Repeat([]byte{1}, chunkSize)
+	}
 	runtime.GC()
 	return nil
 }

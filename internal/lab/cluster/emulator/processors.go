@@ -7,19 +7,23 @@ import (
 	"time"
 )
 
-// permitTimeout ends the permit of a host that waits for something other than its socket, such as a slow disk.
-const permitTimeout = 10 * time.Millisecond
+const (
+	// permitTimeout ends the permit of a host that waits for something other than its socket, such as a slow disk.
+	permitTimeout = 10 * time.Millisecond
+	// maxStartTurnCount hosts wait for the permit with which they start. More would delay the handshakes in progress by seconds, and
+	// fewer would hide from the replicas how many hosts want one.
+	maxStartTurnCount = 128
+)
 
 // A processorPool keeps one processor for the deltas of synchronized hosts. A real host has its own CPU, so its deltas never wait for
 // the handshakes and resyncs of a thousand others. Those compute only with a permit.
 type processorPool struct {
-	permits chan struct{}
-	// startTurn lets one starting host at a time wait for a permit, so that the hosts that have started go first.
-	startTurn chan struct{}
+	permits    chan struct{}
+	startTurns chan struct{}
 }
 
 func newProcessorPool() processorPool {
-	return processorPool{permits: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)), startTurn: make(chan struct{}, 1)}
+	return processorPool{permits: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)), startTurns: make(chan struct{}, maxStartTurnCount)}
 }
 
 // acquirePermit returns the function that ends the permit before permitTimeout. That may be called several times.
@@ -40,7 +44,7 @@ func (p processorPool) acquirePermit(ctx context.Context) (release func()) {
 
 // acquireStartPermit is acquirePermit for the start of a host.
 func (p processorPool) acquireStartPermit(ctx context.Context) (release func()) {
-	p.startTurn <- struct{}{}
-	defer func() { <-p.startTurn }()
+	p.startTurns <- struct{}{}
+	defer func() { <-p.startTurns }()
 	return p.acquirePermit(ctx)
 }
