@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -38,5 +39,34 @@ func TestAnyNumberOfWaitingSwitchesTakesTheStateLockTwice(t *testing.T) {
 		switches.Wait()
 		require.EqualValues(t, switchCount, readCount.Load())
 		require.EqualValues(t, maxQueueReaderCount, lock.acquisitionCount.Load())
+	})
+}
+
+func TestPanicOfAReadReachesItsCallerAndReleasesTheLock(t *testing.T) {
+	var mutex sync.RWMutex
+	queue := readQueue{lock: mutex.RLocker()}
+	require.PanicsWithValue(t, "read", func() { queue.runRead(func() { panic("read") }) })
+	require.True(t, mutex.TryLock())
+}
+
+func TestResyncsFollowABacklogButAreNotStarvedByIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queues readQueues
+		measureWait := func(transactionCount int, duration time.Duration) time.Duration {
+			startTime := time.Now()
+			var applier sync.WaitGroup
+			defer applier.Wait()
+			applier.Go(func() {
+				for ; time.Since(startTime) < duration; time.Sleep(backlogPollInterval) {
+					queues.recordBatch(transactionCount)
+				}
+			})
+			synctest.Wait()
+			queues.waitForBacklog()
+			return time.Since(startTime)
+		}
+		require.Zero(t, measureWait(minBacklogCount-1, time.Second))
+		require.InDelta(t, 50*time.Millisecond+backlogMemory, measureWait(minBacklogCount, 50*time.Millisecond), float64(backlogPollInterval))
+		require.Equal(t, maxBacklogWait, measureWait(minBacklogCount, time.Second))
 	})
 }

@@ -79,8 +79,7 @@ type Replica struct {
 	quorumReportTime   time.Time
 	firstConfirmedTime atomic.Pointer[time.Time]
 
-	// switchReads takes the read lock for the goroutines of switches.
-	switchReads readQueue
+	reads readQueues
 
 	mutex           sync.RWMutex
 	state           *intent.State
@@ -103,7 +102,7 @@ func Open(config Config) (*Replica, error) {
 		maxFeatureLevel: intent.MaxFeatureLevel,
 		versionChanged:  make(chan struct{}),
 	}
-	r.switchReads.lock = r.mutex.RLocker()
+	r.initializeReadQueues()
 	r.compiler = compiler.New(r.state)
 	r.transport = transport.New(transport.Config{
 		Listener: config.PeerListener, Network: config.Network, Address: config.PeerListener.Addr().String(),
@@ -220,23 +219,15 @@ func (r *Replica) Read(ctx context.Context, read func(*intent.State) error) (err
 	return err
 }
 
-// ReadLocal is Read without a quorum, so the state may be stale.
-func (r *Replica) ReadLocal(read func(*intent.State)) {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	read(r.state)
-}
-
 // ReadSegments is ReadLocal for a function that also reads the state's compiled segments.
 func (r *Replica) ReadSegments(read func(*intent.State, *compiler.Compiler)) {
 	r.ReadLocal(func(state *intent.State) { read(state, r.compiler) })
 }
 
 // Version returns the last version that this replica has applied.
-func (r *Replica) Version() uint64 {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.state.Version()
+func (r *Replica) Version() (version uint64) {
+	r.ReadLocal(func(state *intent.State) { version = state.Version() })
+	return version
 }
 
 // GetHashChain returns the last version that this replica has applied, with the hashes up to it.
@@ -248,9 +239,9 @@ func (r *Replica) GetHashChain() (chain intent.HashChain) {
 // WaitForVersion returns nil once this replica has applied version.
 func (r *Replica) WaitForVersion(ctx context.Context, version uint64) error {
 	for {
-		r.mutex.RLock()
-		current, changed := r.state.Version(), r.versionChanged
-		r.mutex.RUnlock()
+		var current uint64
+		var changed <-chan struct{}
+		r.ReadLocal(func(state *intent.State) { current, changed = state.Version(), r.versionChanged })
 		if current >= version {
 			return nil
 		}

@@ -3,7 +3,7 @@ package replica
 import "norvale.example/fabric/internal/controller/intent"
 
 func (s targetSource) IsRetired(machine intent.Machine, version uint64, commitProof []byte) (isRetired bool) {
-	s.switchReads.runRead(func() {
+	s.readForSwitch(func() {
 		isRetired = !s.state.IsRegistered(machine) && version <= s.state.Version() && s.wasDeclaredStopped(machine, version, commitProof)
 	})
 	return isRetired

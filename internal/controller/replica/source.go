@@ -21,12 +21,15 @@ func (s targetSource) CheckSupersession() error { return s.node.CheckSupersessio
 func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) error) error {
 	for {
 		var compileSegments func()
-		err := s.ReadHost(hostID, func(target reconciler.Target) error {
-			if compileSegments = s.compiler.PlanCompilation(hostID); compileSegments != nil {
-				return nil
-			}
-			target.Segments = s.compiler.ListSegments(hostID)
-			return read(target)
+		var err error
+		s.reads.targetReads.runRead(func() {
+			err = s.readHostLocked(hostID, func(target reconciler.Target) error {
+				if compileSegments = s.compiler.PlanCompilation(hostID); compileSegments != nil {
+					return nil
+				}
+				target.Segments = s.compiler.ListSegments(hostID)
+				return read(target)
+			})
 		})
 		if compileSegments == nil {
 			return err
@@ -36,7 +39,7 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 }
 
 func (s targetSource) ReadHost(hostID uint64, read func(reconciler.Target) error) (err error) {
-	s.switchReads.runRead(func() { err = s.readHostLocked(hostID, read) })
+	s.readForSwitch(func() { err = s.readHostLocked(hostID, read) })
 	return err
 }
 
@@ -75,7 +78,7 @@ func getTunnelAddress(state *intent.State, hostID uint64) netip.AddrPort {
 }
 
 func (s targetSource) HasUnfencedHost(tunnelAddress netip.AddrPort) (exists bool) {
-	s.switchReads.runRead(func() {
+	s.readForSwitch(func() {
 		host := s.state.FindHostByAddress(tunnelAddress)
 		exists = host != nil && !host.Fenced
 	})
@@ -116,7 +119,7 @@ func (s targetSource) VerifyCommitProof(ctx context.Context, commitProof []byte)
 
 func (s targetSource) findDivergence(commitProof []byte) error {
 	compare := func() (relation commitProofRelation) {
-		s.switchReads.runRead(func() { relation = s.compareCommitProof(commitProof) })
+		s.readForSwitch(func() { relation = s.compareCommitProof(commitProof) })
 		return relation
 	}
 	// The admission request has usually delivered the proof, so that the Hello need not take the lock of Raft.
@@ -133,7 +136,7 @@ func (s targetSource) findDivergence(commitProof []byte) error {
 }
 
 func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.Hello) (registration reconciler.Registration) {
-	s.switchReads.runRead(func() { registration = s.getRegistrationLocked(machine, hello) })
+	s.readForSwitch(func() { registration = s.getRegistrationLocked(machine, hello) })
 	return registration
 }
 

@@ -24,6 +24,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	transactionCount := countTransactions(entries)
+	defer m.reads.recordBatch(transactionCount)
 	publication := m.publisher.newPublication(transactionCount)
 	recorder := changeRecorder{replica: m.Replica, changes: make([]pending.Change, 0, transactionCount)}
 	previousVersion, previousLevel, wasHeld := m.state.Version(), m.state.FeatureLevel(), m.state.IsRestoreHeld()
