@@ -226,6 +226,12 @@ func (a *Acceptor) CountStreams() int {
 	return counts[classHandshake] + counts[classStream]
 }
 
+// CountPendingHandshakes returns the connections that are to become streams, and have sent no Hello.
+func (a *Acceptor) CountPendingHandshakes() int {
+	counts, _ := a.descriptors.getUsage()
+	return counts[classHandshake]
+}
+
 // GetStreamCapacity returns the most streams that the budget of descriptors admits.
 func (a *Acceptor) GetStreamCapacity() int {
 	a.descriptors.mutex.Lock()

@@ -34,6 +34,7 @@ const tableCheckInterval = time.Second
 // synchronize admits the switch and sends it the difference between its table and its target.
 func (s *session) synchronize(hello *protocol.Hello) error {
 	r, d, source := s.reconciler, s.shard, s.reconciler.config.Source
+	defer r.storm.recordHello()()
 	d.mutex.Lock()
 	d.sessions[s], s.isUnverified = struct{}{}, s.installationID != 0 && !r.hasCompleteReports.Load()
 	d.scheduleCheck(s, 0)

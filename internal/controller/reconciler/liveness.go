@@ -37,6 +37,7 @@ func (r *Reconciler) runMaintenance(ctx context.Context) {
 		case <-ticks:
 			r.updateIsolation()
 			r.updateLag()
+			r.updateStorm()
 			r.store.mutex.Lock()
 			r.updateCongestion()
 			r.store.mutex.Unlock()

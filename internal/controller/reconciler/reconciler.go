@@ -144,6 +144,10 @@ type Reconciler struct {
 	// leaderLossTime is zero unless the replica lags without a leader. Only updateLag uses it.
 	leaderLossTime time.Time
 
+	storm stormDetector
+	// isInStorm belongs to the maintenance goroutine.
+	isInStorm bool
+
 	mutex    sync.Mutex          // Guards standbys.
 	standbys map[uint64]*session // By host id: the connection that awaits a Hello.
 

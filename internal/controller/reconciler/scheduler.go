@@ -54,6 +54,8 @@ type scheduler struct {
 	retryTime                time.Time
 	// deliveryDelays has the time from each request to its acknowledgment, less the switch's shortest round trip.
 	deliveryDelays delaySum
+	// isInStorm holds the deltas of all classes but classQuiet for stormDeferral.
+	isInStorm bool
 }
 
 type delaySum struct {
@@ -191,7 +193,7 @@ func (c *scheduler) findNext(now time.Time) (*queueEntry, *window) {
 	}
 	c.narrowWindow.expireSlots(now)
 	c.wideWindow.expireSlots(now)
-	narrow, wide, paced := c.findEarliest(classQuiet, classWide), c.findEarliest(classWide, classPaced), c.queues[classPaced].findFirst()
+	narrow, wide, paced := c.findEarliest(classQuiet, classWide, now), c.findEarliest(classWide, classPaced, now), c.findEarliest(classPaced, classCount, now)
 	if paced != nil && !now.Before(paced.dueTime) {
 		wide = selectEarlier(wide, paced)
 	}
@@ -217,9 +219,12 @@ func (c *scheduler) findNext(now time.Time) (*queueEntry, *window) {
 }
 
 // findEarliest returns the entry that is due first in the classes from first up to, but excluding, end.
-func (c *scheduler) findEarliest(first, end deltaClass) (earliest *queueEntry) {
+func (c *scheduler) findEarliest(first, end deltaClass, now time.Time) (earliest *queueEntry) {
 	for class := first; class < end; class++ {
-		earliest = selectEarlier(earliest, c.queues[class].findFirst())
+		entry := c.queues[class].findFirst()
+		if isHeld := c.isInStorm && class != classQuiet && entry != nil && now.Sub(entry.requestTime) < stormDeferral; !isHeld {
+			earliest = selectEarlier(earliest, entry)
+		}
 	}
 	return earliest
 }
