@@ -203,6 +203,7 @@ func (s *session) receiveMessage() (*protocol.SwitchMessage, error) {
 		return message, err
 	}
 	s.reconciler.metrics.receivedMessages.Inc()
+	defer s.reader.ReleaseFrame() // Thousands of Hellos can wait for seconds.
 	return message, message.UnmarshalVT(frame)
 }
 

@@ -101,6 +101,13 @@ func (r *Reader) ReadFrame() ([]byte, error) {
 // UnreadFrame makes the next ReadFrame repeat payload, which must be the result of the previous one.
 func (r *Reader) UnreadFrame(payload []byte) { r.start -= HeaderSize + len(payload) }
 
+// ReleaseFrame invalidates the last payload. It frees that payload's buffer for a caller that may not read again soon.
+func (r *Reader) ReleaseFrame() {
+	if r.start == r.end {
+		r.reserveBuffer(HeaderSize)
+	}
+}
+
 // getFrameSize returns the size of the next frame, or HeaderSize while its header is incomplete.
 func (r *Reader) getFrameSize() int {
 	if r.end-r.start < HeaderSize {

@@ -62,3 +62,19 @@ func FuzzReader(f *testing.F) {
 		require.True(t, bytes.HasPrefix(stream, encoded))
 	})
 }
+
+func TestReleasedFrameFreesItsBufferAndLosesNoByte(t *testing.T) {
+	payloads := [][]byte{make([]byte, 4*ownBufferSize), []byte("next"), make([]byte, 2*ownBufferSize)}
+	var stream []byte
+	for _, payload := range payloads {
+		stream = append(AppendHeader(stream, len(payload)), payload...)
+	}
+	reader := NewReader(bytes.NewReader(stream), len(stream))
+	for _, expected := range payloads {
+		actual, err := reader.ReadFrame()
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		reader.ReleaseFrame()
+	}
+	require.Len(t, reader.buffer, ownBufferSize)
+}
