@@ -45,6 +45,14 @@ connection of Raft's heartbeats. A VM there needs about 2 s for those 75,000 pac
 | A replica that was only silent needs no table forwarded again. | 2.4 MB less each time that an overloaded relay is silent for 2 s |
 | The limit on the versions that relays get is shared by all of them. | With 18 relays, 1,500 packets a second from the leader instead of up to 10,000 |
 
+## The zone's return filled the leader's link
+
+At 60280945 the same partition cost one election, and no change took over 1.6 s. But when the zone returned, changes took up to 8.9 s, and the slowest catch-up 10.9 s. It recovered by itself.
+
+For those 9 s the leader's device dropped 5,000 to 7,500 of about 33,000 packets a second, and its round trip to the other voters rose from 3 to 80 ms. Each stream of reports had 1 to 2 MB unsent.
+The leader repeats every change of a switch's stream to each relay, and 10,000 switches were reconnecting. Those streams had the small segments that protect elections from a link that loses large packets.
+A relay takes no part in elections, so streams to it now have full segments.
+
 ## Rejected
 
 | Option | Why not |

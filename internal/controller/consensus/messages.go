@@ -28,14 +28,19 @@ func (e *engine) updateRoutes(known Membership) {
 	}
 	e.routes = map[uint64]Member{}
 	addresses := map[string]string{}
+	var relayNames []string
 	for _, member := range slices.Concat(e.members.Members, e.latestMembers.Members) {
 		e.routes[member.ID], addresses[member.Name] = member, member.PeerAddress
+		if member.Relay {
+			relayNames = append(relayNames, member.Name)
+		}
 		if member.Relay && e.node.config.IsRelay { // The messages must not grow with the square of the relays.
 			delete(addresses, member.Name)
 		}
 	}
 	delete(e.routes, raft.None)
 	delete(addresses, e.transport.Name())
+	e.transport.SetRelays(relayNames)
 	e.transport.SetPeers(addresses)
 }
 

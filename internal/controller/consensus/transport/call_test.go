@@ -101,3 +101,20 @@ func TestPriorityStreamUsesSmallSegments(t *testing.T) {
 	}
 	require.Less(t, client.CountSentSegments(serverName)-startCount, messageCount/2)
 }
+
+func TestPriorityStreamToARelayUsesFullSegments(t *testing.T) {
+	t.Parallel()
+	_, client, server := newPair(t)
+	client.SetRelays([]string{serverName})
+	sizes := make(chan int, 1)
+	server.HandleMessage(transport.KindEnforcement, func(_ string, payload []byte) { sizes <- len(payload) })
+	transporttest.Run(t, server)
+	transporttest.Run(t, client)
+	testutil.WaitUntil(t, "the stream is connected", func() bool { return client.Send(serverName, transport.KindEnforcement, nil) })
+	testutil.Receive(t, sizes)
+	const size = 1 << 20
+	startCount := client.CountSentSegments(serverName)
+	require.True(t, client.Send(serverName, transport.KindEnforcement, make([]byte, size)))
+	testutil.Receive(t, sizes)
+	require.Less(t, client.CountSentSegments(serverName)-startCount, size/1200/2)
+}

@@ -120,7 +120,7 @@ func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, 
 	t.latencies.recordHandshake(address, time.Since(startTime))
 	connection.socket, connection.hasSmallSegments = socket, maxSegmentSize != 0
 	// The handshake has the same segments as that of a call, so a peer that no call can reach does not look responsive.
-	if kind == priorityStream {
+	if kind == priorityStream && !t.isRelay(expectedName) {
 		socket.LimitSegments(prioritySegmentSize)
 	}
 	if expectedName != "" && connection.peerName != expectedName {

@@ -81,6 +81,7 @@ type Transport struct {
 	mutex      sync.RWMutex
 	runContext context.Context   // nil unless Run is active.
 	addresses  map[string]string // By peer name.
+	relayNames []string
 	senders    map[streamKey]*sender
 	receivers  map[streamKey]*receiver
 }

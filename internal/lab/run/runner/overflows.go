@@ -23,8 +23,9 @@ var udpStatisticsPattern = regexp.MustCompile(`Udp: (.*)\nUdp: (.*)`)
 // An overflowMonitor records the packets that the kernel drops from full UDP sockets, so that the
 // checker can tell them from packets that a switch dropped. It is safe for concurrent use.
 type overflowMonitor struct {
-	cluster *cluster.Cluster
-	writer  *history.Writer
+	cluster   *cluster.Cluster
+	writer    *history.Writer
+	isSharded bool
 
 	mutex      sync.Mutex
 	sampleTime time.Duration
@@ -33,10 +34,10 @@ type overflowMonitor struct {
 	dropCounts map[uint64]uint64
 }
 
-func newOverflowMonitor(c *cluster.Cluster, writer *history.Writer) *overflowMonitor {
+func newOverflowMonitor(c *cluster.Cluster, writer *history.Writer, isSharded bool) *overflowMonitor {
 	// An error recurs in recordOverflows.
-	totals, _ := readDropTotals()
-	return &overflowMonitor{cluster: c, writer: writer, totals: totals, dropCounts: map[uint64]uint64{}}
+	totals, _ := readDropTotals(isSharded)
+	return &overflowMonitor{cluster: c, writer: writer, isSharded: isSharded, totals: totals, dropCounts: map[uint64]uint64{}}
 }
 
 // recordOverflows records the drops since the last call. It lists the sockets, which is slow with
@@ -48,10 +49,10 @@ func (monitor *overflowMonitor) recordOverflows() error {
 	monitor.sampleTime = clock.Now()
 	previous := monitor.totals
 	var err error
-	if monitor.totals, err = readDropTotals(); err != nil {
+	if monitor.totals, err = readDropTotals(monitor.isSharded); err != nil {
 		return err
 	}
-	if count := monitor.totals.backlogDropCount - previous.backlogDropCount; count > 0 {
+	if count := monitor.totals.backlogDropCount - previous.backlogDropCount; monitor.totals.backlogDropCount > previous.backlogDropCount {
 		interval.End = clock.Now()
 		monitor.writer.AddRecord(history.Record{SocketOverflow: &history.SocketOverflow{Interval: interval, Host: history.AllHosts, DropCount: count}})
 	}
@@ -98,10 +99,11 @@ func (monitor *overflowMonitor) mapSocketsToHosts() map[netip.AddrPort]int {
 	return hosts
 }
 
-// dropTotals counts the drops of all UDP sockets, and of the queues that all loopback packets pass.
+// dropTotals counts the drops of all UDP sockets, and of the kernel's queues that packets to any of them pass.
 type dropTotals struct{ socketDropCount, backlogDropCount uint64 }
 
-func readDropTotals() (totals dropTotals, err error) {
+// includesDevices is for a shard, whose packets leave through a device. One machine uses only loopback.
+func readDropTotals(includesDevices bool) (totals dropTotals, err error) {
 	fileSystem, err := procfs.NewDefaultFS()
 	if err != nil {
 		return totals, err
@@ -109,6 +111,12 @@ func readDropTotals() (totals dropTotals, err error) {
 	processors, err := fileSystem.NetSoftnetStat()
 	for _, processor := range processors {
 		totals.backlogDropCount += uint64(processor.Dropped)
+	}
+	var deviceErr error
+	if includesDevices {
+		var devices procfs.NetDev
+		devices, deviceErr = fileSystem.NetDev()
+		totals.backlogDropCount += devices.Total().TxDropped
 	}
 	// InErrors would also count the packets that partitions drop, and procfs lacks MemErrors.
 	statistics, statisticsErr := os.ReadFile("/proc/net/snmp")
@@ -120,7 +128,7 @@ func readDropTotals() (totals dropTotals, err error) {
 			}
 		}
 	}
-	return totals, errors.Join(err, statisticsErr)
+	return totals, errors.Join(err, deviceErr, statisticsErr)
 }
 
 func listUDPSockets() (procfs.NetUDP, error) {
