@@ -41,7 +41,7 @@ func (c *capture) readTotal(internalIP string) client.UsageBytes {
 	buffer := make([]byte, 128)
 	for {
 		size, source, err := unix.Recvfrom(c.fd, buffer, unix.MSG_TRUNC)
-		if err == unix.EAGAIN { //nolint:errorlint // A system call returns it unwrapped.
+		if err == unix.EAGAIN {
 			return c.total
 		}
 		require.NoError(c.t, err)
@@ -113,7 +113,9 @@ func TestUsageEqualsACaptureAcrossRestartsMigrationsAndAnOutage(t *testing.T) {
 		if index := slices.IndexFunc(ports, func(port client.Usage) bool { return port.ID == g.ID }); index >= 0 {
 			actual = ports[index].UsageBytes
 		}
-		isClose := func(actual, expected uint64) bool { return max(actual, expected)-min(actual, expected) <= expected/1000 }
+		isClose := func(actual, expected uint64) bool {
+			return max(actual, expected)-min(actual, expected) <= expected/1000
+		}
 		return isClose(actual.InternalSentBytes, expected.InternalSentBytes) && isClose(actual.OutsideSentBytes, expected.OutsideSentBytes) &&
 			isClose(actual.OutsideReceivedBytes, expected.OutsideReceivedBytes)
 	})

@@ -73,7 +73,7 @@ func (s *Store) Run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		s.failure.Store(&err)
+		s.failure.Store(new(err))
 		s.config.Logger.Error("cannot store the usage", "directory", s.config.Directory, "error", err)
 		if files, damagedDirectory := s.config.FileSystem, s.config.Directory+damagedSuffix; pebbleguard.IsDamage(err) {
 			err = cmp.Or(files.RemoveAll(damagedDirectory), files.Rename(s.config.Directory, damagedDirectory))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
@@ -24,25 +25,38 @@ func GetAttachment(portID uint64, portMAC [6]byte) (attachment Attachment, err e
 	if errors.As(err, new(netlink.LinkNotFoundError)) {
 		return attachment, nil
 	}
-	var entries []netlink.Neigh
+	var addresses []net.HardwareAddr
 	if err == nil {
-		entries, err = netlink.NeighList(link.Attrs().Index, unix.AF_BRIDGE)
+		addresses, err = listUnicastAddresses(link.Attrs().Index)
 	}
 	if err != nil {
 		return attachment, fmt.Errorf("inspect device %q: %w", getDeviceName(portID), err)
 	}
 	device := link.Attrs()
 	hasGuest := device.MasterIndex != 0 || device.Promisc != 0 && slices.Equal(device.HardwareAddr, portMAC[:])
-	for _, entry := range entries {
-		if slices.Equal(entry.HardwareAddr, portMAC[:]) {
-			hasGuest = true
-		} else if isUnicast := len(entry.HardwareAddr) > 0 && entry.HardwareAddr[0]&1 == 0; isUnicast {
-			attachment.ForeignMAC = entry.HardwareAddr
-		}
-	}
-	if hasGuest {
-		attachment.ForeignMAC = nil
+	hasGuest = hasGuest || slices.ContainsFunc(addresses, func(address net.HardwareAddr) bool { return slices.Equal(address, portMAC[:]) })
+	if !hasGuest && len(addresses) > 0 {
+		attachment.ForeignMAC = addresses[0]
 	}
 	attachment.HasDevice, attachment.HasGuest = true, hasGuest || attachment.ForeignMAC != nil
 	return attachment, nil
+}
+
+// listUnicastAddresses sends the header of a link, by whose index the kernel filters. netlink.NeighList would dump all devices
+// under a kernel-wide lock, which takes 30 ms for 1,000 ports.
+func listUnicastAddresses(deviceIndex int) (addresses []net.HardwareAddr, _ error) {
+	request, header := nl.NewNetlinkRequest(unix.RTM_GETNEIGH, unix.NLM_F_DUMP), nl.NewIfInfomsg(unix.AF_BRIDGE)
+	header.Index = int32(deviceIndex)
+	request.AddData(header)
+	messages, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWNEIGH)
+	for _, message := range messages {
+		entry, parseErr := netlink.NeighDeserialize(message)
+		if parseErr != nil {
+			return nil, parseErr
+		}
+		if len(entry.HardwareAddr) > 0 && entry.HardwareAddr[0]&1 == 0 {
+			addresses = append(addresses, entry.HardwareAddr)
+		}
+	}
+	return addresses, err
 }

@@ -115,11 +115,9 @@ func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, r
 	if isPeerUnreachable {
 		reportBlockedTunnel(actor, &trace)
 	}
-	c.checkGuest(ctx, &desired.Source, trace.Source)
-	if traced.hiddenPeerID == 0 {
-		c.checkGuest(ctx, &desired.Destination, trace.Destination)
-	} else {
-		c.checkHiddenGuest(ctx, &desired.Destination, trace.Destination)
+	c.checkGuest(ctx, &desired.Source, false, trace.Source)
+	c.checkGuest(ctx, &desired.Destination, traced.hiddenPeerID != 0, trace.Destination)
+	if traced.hiddenPeerID != 0 {
 		hidePeerPort(trace.Source)
 		hidePeerPort(trace.Destination)
 	}

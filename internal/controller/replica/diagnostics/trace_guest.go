@@ -9,7 +9,8 @@ import (
 )
 
 // checkGuest turns the verdict deliver of result into a drop if endpoint has no working guest. A switch that cannot tell changes nothing.
-func (c *Client) checkGuest(ctx context.Context, endpoint *flowtable.Endpoint, result *client.TraceResult) {
+// A hidden port gets no reason. It accepts the packet, so its silence would show the drop anyway.
+func (c *Client) checkGuest(ctx context.Context, endpoint *flowtable.Endpoint, isHidden bool, result *client.TraceResult) {
 	if result == nil || result.Verdict != client.VerdictDeliver {
 		return
 	}
@@ -21,17 +22,10 @@ func (c *Client) checkGuest(ctx context.Context, endpoint *flowtable.Endpoint, r
 		return
 	}
 	if _, report, err := c.queryPort(ctx, hosts, endpoint.ID); err == nil {
-		if problem, exists := describeGuestProblem(report, &client.Port{ID: endpoint.ID}); exists {
-			result.Verdict, result.Reason = client.VerdictDrop, problem.Reason
-		}
-	}
-}
-
-// checkHiddenGuest is checkGuest for a port that the actor cannot read. The port accepts the packet, so it would show its silence anyway.
-func (c *Client) checkHiddenGuest(ctx context.Context, endpoint *flowtable.Endpoint, result *client.TraceResult) {
-	if result != nil && result.Verdict == client.VerdictDeliver {
-		if c.checkGuest(ctx, endpoint, result); result.Verdict != client.VerdictDeliver {
+		if problem, exists := describeGuestProblem(report, &client.Port{ID: endpoint.ID}); exists && isHidden {
 			*result = client.TraceResult{Verdict: client.VerdictDrop}
+		} else if exists {
+			result.Verdict, result.Reason = client.VerdictDrop, problem.Reason
 		}
 	}
 }

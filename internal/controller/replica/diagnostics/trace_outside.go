@@ -128,7 +128,7 @@ func (c *Client) traceInbound(ctx context.Context, actor intent.Actor, tenant st
 		desired := flowtable.DecideByScan(port.HostID, &flow, segments...)
 		trace.Desired = c.describeDecision(actor, trace.Desired.Version, protocol.NewDecision(&desired))
 		trace.Destination = c.traceInstalled(ctx, actor, port.HostID, flow)
-		c.checkGuest(ctx, &desired.Destination, trace.Destination)
+		c.checkGuest(ctx, &desired.Destination, false, trace.Destination)
 		c.completeOutsideTrace(ctx, actor, &path, &trace)
 		c.explainSuspension(actor, &trace, flowtable.Endpoint{NetworkID: port.NetworkID, ID: port.ID})
 	}

@@ -3,6 +3,7 @@ package usage
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -35,11 +36,13 @@ type collector struct {
 	remainingHostIDs []uint64
 	// acknowledgedIDs has, by host id, the last report that a majority has stored.
 	acknowledgedIDs map[uint64]uint64
-	hasFailed       bool
+	// startFraction selects the first host of each round. It is random, so that frequent restarts starve no host.
+	startFraction float64
+	hasFailed     bool
 }
 
 func (s *Service) runCollector(ctx context.Context) {
-	c := &collector{Service: s}
+	c := &collector{Service: s, startFraction: rand.Float64()}
 	for ticks := time.Tick(stepInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -85,7 +88,8 @@ func (c *collector) beginRound() {
 		return cmp.Or(strings.Compare(a.replicaName, b.replicaName), cmp.Compare(a.hostID, b.hostID))
 	})
 	c.acknowledgedIDs, c.remainingHostIDs = acknowledgedIDs, nil
-	for _, current := range targets {
+	start := int(c.startFraction * float64(len(targets)))
+	for _, current := range slices.Concat(targets[start:], targets[:start]) {
 		c.remainingHostIDs = append(c.remainingHostIDs, current.hostID)
 	}
 }

@@ -2,6 +2,7 @@ package accounting
 
 import (
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -220,7 +221,8 @@ func (l *Ledger) removeDeletedRules(getTable func() *flowtable.Table) {
 			delete(l.rules, networkID)
 		}
 		l.mutex.Unlock()
-		l.mutex.Lock() //nolint:staticcheck // A waiting worker gets the lock in between.
+		runtime.Gosched()
+		l.mutex.Lock()
 	}
 }
 
