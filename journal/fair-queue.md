@@ -61,6 +61,7 @@ Admitting, charging and releasing a request takes 0.68 µs with 100,000 accounts
 `go run ./benchmarks/state -steps tenants` lets the region's 99,999 tenants take turns for 15 s, each change in a request of its own with the tenant's token and
 without retries. Three replicas without switches, on 16 CPUs that they shared with the senders and with other work, committed 19,967 of the 20,000 changes/s offered,
 and refused none. From the time when a change was due, p50 was 11 ms, p99 297 ms and the slowest 1.3 s. That run had no noisy tenant, and it misses the 250 ms.
+A later one found that [light tenants could starve](bugs/light-tenants-starve-in-scheduler.md).
 
 `scripts/benchmark-enforcement bin OUT 311 noisy-tenants+10s` at 70036acd, on 32 otherwise idle cores. All four runs passed, with no refused attempt.
 They last 10 s, not the row's 120 s, so the goal of ten full runs is **not shown**, and [the known issue](bugs/noisy-tenants.md) stays.

@@ -194,3 +194,4 @@ know that no further replica held one, so it refuses, and the manual's restore a
 
 Routes and virtual IPs were already in the schedules. A public IP's flow enters at the synthetic uplink of every machine. An address is reused only in another network, because an earlier
 flow's rule would otherwise allow it again. A successful reuse counts as the gateways' promise that they have the release, which checks the quarantine.
+Seeds 800001 to 800016, 810001 to 810150 and 820001 to 820250 passed, with 79 reused addresses. No broken build has shown yet that this check fails when it should.

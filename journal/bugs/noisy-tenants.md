@@ -3,7 +3,7 @@
 Twenty tenants that start expensive requests at once delay another tenant's change by more than the profile's 250 ms.
 
 - **Status:** partly fixed
-- **Remains:** `noisy-tenants` stayed within its 250 ms in 11 of 13 full runs with up to 12% CPU steal (278 ms at most), and took 319 to 418 ms in three with 15 to 24%: tenants that start at once use the bursts of all lanes together, and saturate the machine for about half a second.
+- **Remains:** Ten full runs have not been made with the current admission. On 16 CPUs, tenants that start at once saturate the machine for about a second, and the slowest change takes 350 to 500 ms.
 - **Found by:** the lab's profile `noisy-tenants` on 32 cores.
 - **Symptom:** the slowest change took 219 to 387 ms in four runs of 2 to 40 s. a8ef4fa took 324 and 476 ms in runs of 5 s, so this was
   no regression. Wherever the time was examined, the slowest change was in the first second, which also decides the p99 of a short run.
@@ -104,6 +104,24 @@ Twenty tenants that start expensive requests at once delay another tenant's chan
   d63a3d7 passed with seed 311: 210 ms at 7.4% steal.
 
   [Fair queues](../fair-queue.md) have since replaced the lanes. Four runs of 10 s on 32 idle cores passed with 70 to 231 ms, and those on 16 shared CPUs failed. No full run has been made with them.
+
+  Execution traces and each slow change's stages, on 16 CPUs, then showed what a quiet change waits for:
+
+  - **Three commits in a row.** The lab's queues start together with the noise. A new queue created its session, sent its first batch alone, and only then the rest. A session now returns its window.
+  - **CPU time.** In the first second the switches took 8 cores, the replicas 5.2 and the lab 1.9. No single request dominates the replicas' samples: large bodies and preparations
+    have 19%, reads 16%, garbage collection 15%, and handshakes, snapshots and the applier 6 to 7% each. Each replica marks its heap for 40% of that time. Copies of chunks and the growth of an increment's
+    buffers were a quarter of the allocation, and are gone.
+
+  Runs on 32 quiet cores with under 1% steal, alternated. Those of 3810c369 also failed the packet checks, whose lab did not yet know the gateway's ICMP errors.
+
+  | Build | Seconds | Seeds | Slowest change in ms | Growth in MiB |
+  | --- | --- | --- | --- | --- |
+  | 5a7ffdf0 | 4 | 311, 313, 315 | 206, 72, 170 | 141, 161, 160 |
+  | 3810c369 | 4 | 311 to 316 | 89, 122, 103, 144, 124, 154 | 149, 148, 144, 136, **353**, 142 |
+  | The same on 16 of the CPUs | 4 | 320 | **500** | **334** |
+  | The same on all | 120 | 317 | **734** | **1,576** |
+
+  The large growths were [another bug](wide-peerings-escape-flooding.md), which is fixed. No quiet run has been made since.
 - **Cost:** a large write with a tenant's token can wait 250 ms longer for each expensive write before it. A tenant's body of 4 MiB waits about 0.1 s, and longer behind
   other tenants' large bodies. A replica collects up to twice as often while its live heap grows. While other tenants write, a tenant's expensive change to a wide network
   reaches its switches at a quarter of the rate, or later still while other deltas wait: up to 750 ms later by design, which was not measured. Operators' changes are unaffected.

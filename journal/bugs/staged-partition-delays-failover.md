@@ -24,5 +24,8 @@ A replica that lost its peers first, and its switches 160 ms or more later, dela
 
   Answering as isolated was rejected, because it would move the switches after a stall of 150 ms. Moving at once after the report was built first. But when a whole machine
   resumes, each replica reports an isolation until it has read its sockets.
+  In `silent-failures` at 3810c369, with 2,000 real switches on 32 quiet cores and 1% steal, the slowest change after each of ten faults was 346 to 389 ms for a paused leader,
+  318 to 394 for a paused follower, 324 to 372 for a leader that was cut off, and 286 to 319 for such a follower. The earlier run had 16 busy CPUs, so the fix explains only part of that gain.
+  Logs of a busy run showed a second cause, which only a leader's failure has: the lab's search for sockets delayed a follower's tick, which lengthens its suspicion by 50 ms.
 - **Cost:** A heartbeat or an empty delta can be 150 ms late while the replica is without a majority.
 - **Test:** `TestFailoverDoesNotDependOnWhenAnIsolatedReplicaLosesItsSwitches` and `TestReportOfAnIsolationEndsTheFreshnessOfEarlierMessages`.

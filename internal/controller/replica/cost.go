@@ -14,6 +14,9 @@ const (
 	// An operator may send what the machines can carry, which admission.CongestionGate finds out.
 	fanOutBytesPerNanosecond = 4
 	costPerSpanChange        = 250 * time.Nanosecond
+	// costPerPeeredHost is for each host that a tenant's own change of a peering adds to a span or removes from it. It covers the
+	// intervals that every replica stores, and the switch's work on an empty segment.
+	costPerPeeredHost = 2 * time.Microsecond
 	// These cover the time for which installing a whole segment occupies a switch that other tenants share.
 	costPerAddedEntry = 4 * time.Microsecond
 	costPerAddedByte  = 10 * time.Nanosecond
@@ -49,10 +52,14 @@ type commandCharge struct {
 
 // addSegment adds the distribution of a segment's change.
 func (c *commandCharge) addSegment(segment *updatelog.NetworkChange) {
+	spanChangeCount := time.Duration(len(segment.JoinedHostIDs) + len(segment.LeftHostIDs))
+	c.fanOutCost += spanChangeCount * costPerSpanChange
 	if !c.account.Origin.IsOperator() {
 		c.fanOutCost += time.Duration(segment.GetFanOutSize() / fanOutBytesPerNanosecond)
+		if c.hasPeering {
+			c.fanOutCost += spanChangeCount * costPerPeeredHost
+		}
 	}
-	c.fanOutCost += time.Duration(len(segment.JoinedHostIDs)+len(segment.LeftHostIDs)) * costPerSpanChange
 	if segment.Affected {
 		hostCount := segment.SpanSize * referenceHostCount / max(c.fabricHostCount, referenceHostCount)
 		c.fanOutCost += time.Duration(min(c.hostCount, hostCount)) * costPerFurtherHost
