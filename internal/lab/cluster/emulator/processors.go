@@ -10,6 +10,8 @@ import (
 const (
 	// permitTimeout ends the permit of a host that waits for something other than its socket, such as a slow disk.
 	permitTimeout = 10 * time.Millisecond
+	// After maxPermitWait a host computes without one. In a starved process, the hosts that need none would otherwise take all time.
+	maxPermitWait = 200 * time.Millisecond
 	// maxStartTurnCount hosts wait for the permit with which they start. More would delay the handshakes in progress by seconds, and
 	// fewer would hide from the replicas how many hosts want one.
 	maxStartTurnCount = 128
@@ -30,6 +32,8 @@ func newProcessorPool() processorPool {
 func (p processorPool) acquirePermit(ctx context.Context) (release func()) {
 	select {
 	case p.permits <- struct{}{}:
+	case <-time.After(maxPermitWait):
+		return func() {}
 	case <-ctx.Done():
 		return func() {}
 	}
