@@ -17,6 +17,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"github.com/vishvananda/netlink"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/vswitch/services/guestdata"
@@ -46,8 +49,8 @@ type Host struct {
 
 // HasDevice reports whether the switch has created the TAP device of a port, and set it up.
 func HasDevice(portID uint64) bool {
-	device, err := net.InterfaceByName(flowtable.FormatDeviceName(portID))
-	return err == nil && device.Flags&net.FlagUp != 0
+	device, err := netlink.LinkByName(flowtable.FormatDeviceName(portID))
+	return err == nil && device.Attrs().Flags&net.FlagUp != 0
 }
 
 func (h *Host) getPath(components ...string) string {
@@ -75,13 +78,14 @@ func (h *Host) isMigratingOut(domainName string) (bool, error) {
 		return false, err
 	}
 	defer file.Close()
-	var status struct {
-		Job struct {
-			Async string `xml:"async,attr"`
-		} `xml:"job"`
+	// The job precedes the domain's XML, which can be large.
+	for decoder := xml.NewDecoder(file); ; {
+		token, err := decoder.Token()
+		if err != nil {
+			return false, fmt.Errorf("parse %s: %w", file.Name(), err)
+		}
+		if element, isStart := token.(xml.StartElement); isStart && (element.Name.Local == "job" || element.Name.Local == "domain") {
+			return slices.Contains(element.Attr, xml.Attr{Name: xml.Name{Local: "async"}, Value: "migration out"}), nil
+		}
 	}
-	if err := xml.NewDecoder(file).Decode(&status); err != nil {
-		return false, fmt.Errorf("parse %s: %w", file.Name(), err)
-	}
-	return status.Job.Async == "migration out", nil
 }
