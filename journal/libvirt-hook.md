@@ -41,3 +41,16 @@ a stop on one host and a start on another. So a binding stays exactly while the 
 
 A release whose answer was lost can commit after the next start. Every write therefore has the port's version as its precondition, and a start that
 follows an unconfirmed release writes once, which voids the request in flight.
+
+## Measurements
+
+Three replicas and two real switches in namespaces, on 16 CPUs that other work overloaded (load average 120), so these are upper bounds.
+
+| Call of the hook | Time |
+| --- | --- |
+| `prepare` that binds; `release` | 54 to 115 ms; 60 to 75 ms (5 each) |
+| `prepare` of a bound port | 37 ms |
+| 200 `prepare` at once; 200 `release` | 4.8 s; 4.6 s |
+| With one replica stopped by SIGSTOP, or cut off | at most 0.6 s (36 calls) |
+
+The idle service with 200 ports used 2 clock ticks in 10 s, and 23 MB.

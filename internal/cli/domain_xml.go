@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -23,7 +25,7 @@ func (a *application) newPortXMLCommand() *cobra.Command {
 		if guest.PublicKeys, err = parseGuestFile(i, keysPath, guestdata.MaxPublicKeysSize, parseRequiredKeys); err != nil {
 			return err
 		}
-		if guest.UserData, err = parseGuestFile(i, userDataPath, guestdata.MaxUserDataSize, guestdata.NormalizeUserData); err != nil {
+		if guest.UserData, err = parseGuestFile(i, userDataPath, guestdata.MaxUserDataSize, parseUserData); err != nil {
 			return err
 		}
 		text, err := guest.FormatElements()
@@ -68,6 +70,22 @@ func parseRequiredKeys(content []byte) ([]string, error) {
 		return nil, errors.New("the file has no key")
 	}
 	return keys, err
+}
+
+// userDataHeader matches the starts by which cloud-init recognizes a format that can contain a cloud-config.
+var userDataHeader = regexp.MustCompile(`(?i)^\s*(#cloud-|#!|## *template:)|mime-version:`)
+
+// parseUserData refuses what cloud-init would ignore silently.
+func parseUserData(content []byte) ([]byte, error) {
+	content, err := guestdata.NormalizeUserData(content)
+	switch {
+	case err == nil && len(content) == 0:
+		return nil, errors.New("the file is empty")
+	case bytes.Contains(content, []byte("\n#cloud-config")) && !userDataHeader.Match(content):
+		return nil, errors.New("#cloud-config must be the first line, or cloud-init ignores the file")
+	default:
+		return content, err
+	}
 }
 
 // parseGuestFile returns the zero value for an empty path. Its errors name the file.

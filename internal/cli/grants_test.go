@@ -57,6 +57,7 @@ func TestPortXMLReadsFilesAsEditorsSaveThem(t *testing.T) {
 
 		f.requireFailure("private key", "port xml web -t shop --ssh-keys "+writeFile("id", "-----BEGIN OPENSSH PRIVATE KEY-----\n"))
 		f.requireFailure("has no key", "port xml web -t shop --ssh-keys "+writeFile("empty", ""))
+		f.requireFailure("first line", "port xml web -t shop --user-data "+writeFile("marked", "---\n#cloud-config\n"))
 		f.requireFailure("65536 bytes", "port xml web -t shop --user-data "+writeFile("large", strings.Repeat("#", 65537)))
 		f.requireFailure("<domain>", "port xml web -t shop --domain -", "<network/>")
 		f.requireFailure("absent", "port xml web,absent -t shop")
