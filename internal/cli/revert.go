@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/cli/policyfile"
@@ -80,12 +81,14 @@ func (i *invocation) planRevert(tenant string, request revertRequest) (_ *policy
 	if err != nil {
 		return nil, 0, err
 	}
-	past, err := i.client.GetPastPolicy(i.ctx, tenant, request.version)
-	if err != nil {
-		return nil, 0, err
-	}
+	var past client.Policy
+	var reading errgroup.Group
+	reading.Go(func() (err error) {
+		past, err = i.client.GetPastPolicy(i.ctx, tenant, request.version)
+		return err
+	})
 	current, err := i.client.GetPolicy(i.ctx, tenant)
-	if err != nil {
+	if err = cmp.Or(reading.Wait(), err); err != nil {
 		return nil, 0, err
 	}
 	if i.flags.Changed("expected-version") && current.Tenant.Version != request.expectedVersion {

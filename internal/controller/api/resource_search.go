@@ -2,6 +2,8 @@ package api
 
 import (
 	"net/http"
+	"runtime"
+	"sync"
 	"time"
 
 	"norvale.example/fabric/client"
@@ -9,6 +11,9 @@ import (
 )
 
 const defaultSearchLimit, maxSearchLimit = 100, 1000
+
+// maxSearchShardCount bounds the goroutines of one search, which also takes at most half of the processors.
+const maxSearchShardCount = 4
 
 var (
 	queryParameter        = parameter{"query", "string", "Part of a name or label, or a whole IP address, MAC or device name. Required."}
@@ -40,8 +45,15 @@ func (s *server) searchResources(r *request) (results client.SearchResults, err 
 	if err := s.beginWork(r, time.Duration(search.Work)); err != nil {
 		return results, err
 	}
-	for hasMore := true; hasMore && r.Context().Err() == nil; {
-		s.Replica.ReadLocal(func(state *intent.State) { hasMore = state.ContinueSearch(search) })
+	shards := search.SplitIntoShards(uint64(min(maxSearchShardCount, max(1, runtime.GOMAXPROCS(0)/2))))
+	var searching sync.WaitGroup
+	for _, shard := range shards {
+		searching.Go(func() {
+			for hasMore := true; hasMore && r.Context().Err() == nil; {
+				s.Replica.ReadLocal(func(state *intent.State) { hasMore = state.ContinueSearch(shard) })
+			}
+		})
 	}
-	return search.GetResults(), r.Context().Err()
+	searching.Wait()
+	return intent.MergeSearchResults(shards), r.Context().Err()
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -28,6 +30,8 @@ type Search struct {
 	query    searchQuery
 	limit    int
 	tenantID uint64 // Of the only tenant to search, or 0.
+	// The search reads the tenants whose name's hash modulo shardCount is shardIndex. Shard 0 also reads the provider's records.
+	shardIndex, shardCount uint64
 
 	exactItems, partialItems []apitypes.SearchItem // Each has at most limit+1 elements.
 
@@ -54,7 +58,7 @@ func (s *State) NewSearch(actor Actor, text, tenantName string, limit int) (*Sea
 	if text = strings.TrimSpace(text); text == "" || len(text) > maxSearchQueryLength {
 		return nil, syntax.NewError(CodeInvalid, "query", "query has %d bytes, expected 1 to %d", len(text), maxSearchQueryLength)
 	}
-	search := &Search{actor: actor, query: parseSearchQuery(text), limit: limit}
+	search := &Search{actor: actor, query: parseSearchQuery(text), limit: limit, shardCount: 1}
 	if tenantName = cmp.Or(tenantName, actor.TenantName); tenantName != "" {
 		tenant, err := s.resolveTenant(actor, tenantName)
 		if err != nil {
@@ -72,6 +76,17 @@ func (s *State) NewSearch(actor Actor, text, tenantName string, limit int) (*Sea
 	return search, nil
 }
 
+// SplitIntoShards returns at most shardCount searches that may run concurrently, and replace s before its first step.
+func (s *Search) SplitIntoShards(shardCount uint64) (shards []*Search) {
+	if s.tenantID != 0 {
+		return []*Search{s}
+	}
+	for index := range shardCount {
+		shards = append(shards, &Search{actor: s.actor, query: s.query, limit: s.limit, shardIndex: index, shardCount: shardCount})
+	}
+	return shards
+}
+
 // ContinueSearch takes one step, and reports whether another must follow.
 func (s *State) ContinueSearch(search *Search) (hasMore bool) {
 	search.budget = searchStepSize
@@ -79,8 +94,11 @@ func (s *State) ContinueSearch(search *Search) (hasMore bool) {
 		tenant := s.tenantsByID[search.tenantID]
 		return tenant != nil && !search.searchOwner(s, tenant) && !search.isFull()
 	}
-	if hasMore = search.tenantName == "" && !search.searchOwner(s, nil); !hasMore {
+	if hasMore = search.shardIndex == 0 && search.tenantName == "" && !search.searchOwner(s, nil); !hasMore {
 		s.tenantsByName.Ordered.Ascend(search.tenantName, func(name string, tenant *tenantIndex) bool {
+			if xxh3.HashString(name)%search.shardCount != search.shardIndex {
+				return true
+			}
 			if name != search.tenantName {
 				search.tenantName, search.kindIndex, search.recordName = name, 0, ""
 			}
@@ -151,8 +169,15 @@ func (k *recordKind[R]) searchRecords(s *State, tenant *tenantIndex, search *Sea
 	}
 }
 
-// GetResults returns what the steps so far have found.
-func (s *Search) GetResults() apitypes.SearchResults {
-	items := slices.Concat(s.exactItems, s.partialItems)
-	return apitypes.SearchResults{Items: append([]apitypes.SearchItem{}, items[:min(len(items), s.limit)]...), Truncated: len(items) > s.limit}
+// MergeSearchResults returns what the shards of one search have found. The order does not depend on their number.
+func MergeSearchResults(shards []*Search) apitypes.SearchResults {
+	var exactItems, partialItems []apitypes.SearchItem
+	for _, shard := range shards {
+		exactItems, partialItems = append(exactItems, shard.exactItems...), append(partialItems, shard.partialItems...)
+	}
+	compareTenants := func(a, b apitypes.SearchItem) int { return strings.Compare(a.Tenant, b.Tenant) }
+	slices.SortStableFunc(exactItems, compareTenants)
+	slices.SortStableFunc(partialItems, compareTenants)
+	items, limit := slices.Concat(exactItems, partialItems), shards[0].limit
+	return apitypes.SearchResults{Items: append([]apitypes.SearchItem{}, items[:min(len(items), limit)]...), Truncated: len(items) > limit}
 }

@@ -15,12 +15,15 @@ import (
 func (f *fixture) search(query string, limit int, betweenSteps func()) (found []string) {
 	search, err := f.NewSearch(f.actor, query, "", limit)
 	require.NoError(f.t, err)
-	for f.ContinueSearch(search) {
-		if betweenSteps != nil {
-			betweenSteps()
+	shards := search.SplitIntoShards(3)
+	for _, shard := range shards {
+		for f.ContinueSearch(shard) {
+			if betweenSteps != nil {
+				betweenSteps()
+			}
 		}
 	}
-	results := search.GetResults()
+	results := MergeSearchResults(shards)
 	for _, item := range results.Items {
 		found = append(found, fmt.Sprintf("%s %s/%s by %s", item.Kind, item.Tenant, item.Name, item.Match))
 	}
