@@ -33,10 +33,10 @@ const (
 	maxDelaySample = 2 * time.Second
 )
 
-// Narrow deltas tolerate more queueing, so under contention the wide window shrinks first.
-var (
-	narrowTolerance = delayTolerance{baseDelay: 4 * time.Millisecond, waitDivisor: 4}
-	wideTolerance   = delayTolerance{waitDivisor: 128}
+// Narrow deltas tolerate more queueing, so under contention the wide window shrinks first. See window.waitDivisor.
+const (
+	narrowWaitDivisor = 16
+	wideWaitDivisor   = 128
 )
 
 // A scheduler decides which session gets a delta next. Each class is a FIFO queue. Narrow deltas are bounded by
@@ -135,12 +135,12 @@ func selectEarlier(a, b *queueEntry) *queueEntry {
 
 func newScheduler() *scheduler {
 	c := &scheduler{
-		narrowWindow: newWindow(narrowWindowSize, narrowTolerance),
-		wideWindow:   newWindow(wideWindowSize, wideTolerance),
+		narrowWindow: newWindow(narrowWindowSize, narrowWaitDivisor),
+		wideWindow:   newWindow(wideWindowSize, wideWaitDivisor),
 		signal:       make(chan struct{}, 1),
 	}
 	for index := range c.slowTiers {
-		c.slowTiers[index].window = newWindow(slowWindowSize, delayTolerance{})
+		c.slowTiers[index].window = newWindow(slowWindowSize, 0)
 	}
 	c.retryTimer = time.AfterFunc(retryInterval, c.signalSender)
 	return c

@@ -37,6 +37,7 @@ func newSimulation(hostCount uint64) *simulation {
 	}
 	for index := range m.schedulers {
 		m.schedulers[index] = newScheduler()
+		m.schedulers[index].setSessionCount(int(hostCount) / shardCount)
 	}
 	m.getAcknowledgmentTime = func(uint64) time.Time { return m.now.Add(time.Millisecond) }
 	for hostID := range hostCount {

@@ -26,20 +26,17 @@ const (
 // switches that share a saturated resource stays in the scheduler.
 type window struct {
 	minCapacity, capacity, usedWeight int
-	delayTolerance
+	// An acknowledgment is late if its queueing delay exceeds the switch's shortest round trip, plus the time that the delta waited in
+	// the scheduler divided by waitDivisor. So jitter, which no capacity removes, cannot cause an unbounded wait. With 0 the capacity is fixed.
+	waitDivisor time.Duration
 	// extraCapacity grows with each timeout, which makes the delay that silent switches cause logarithmic in their number.
 	extraCapacity  int
 	meanRoundTrip  time.Duration
 	oldest, newest *slot
 }
 
-// A delayTolerance defines a late acknowledgment. Its queueing delay exceeds the sum of the switch's shortest round trip, baseDelay,
-// and the time that the delta waited in the scheduler divided by waitDivisor. So jitter, which no capacity removes, cannot
-// cause an unbounded wait. With the zero value the capacity is fixed.
-type delayTolerance struct{ baseDelay, waitDivisor time.Duration }
-
-func newWindow(minSlotCount int, tolerance delayTolerance) window {
-	return window{minCapacity: minSlotCount * slotWeight, capacity: minSlotCount * slotWeight, delayTolerance: tolerance}
+func newWindow(minSlotCount int, waitDivisor time.Duration) window {
+	return window{minCapacity: minSlotCount * slotWeight, capacity: minSlotCount * slotWeight, waitDivisor: waitDivisor}
 }
 
 func (w *window) setMinSlotCount(count int) {
@@ -96,7 +93,7 @@ func (w *window) recordRoundTrip(roundTrip time.Duration) {
 func (w *window) adjustCapacity(s *slot, roundTrip time.Duration) {
 	switch {
 	case w.waitDivisor == 0 || s.minRoundTrip == 0:
-	case roundTrip > 2*s.minRoundTrip+w.baseDelay+s.waitDuration/w.waitDivisor+time.Duration(s.deltaSize)*applyDurationPerByte:
+	case roundTrip > 2*s.minRoundTrip+s.waitDuration/w.waitDivisor+time.Duration(s.deltaSize)*applyDurationPerByte:
 		w.capacity = max(w.minCapacity, w.capacity-s.getWeight()/shrinkDivisor)
 	case s.filledWindow:
 		w.capacity += s.getWeight() / growthDivisor
