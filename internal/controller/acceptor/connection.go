@@ -83,7 +83,10 @@ func (c *Connection) BecomeStandby() error {
 }
 
 // BecomeStream follows a Hello. It fails if the budget of descriptors has no room for a stream.
-func (c *Connection) BecomeStream() error { return c.setClass(classStream) }
+func (c *Connection) BecomeStream() error {
+	c.hasRequestedStream = false // A further Standby message demotes the stream.
+	return c.setClass(classStream)
+}
 
 func (c *Connection) setClass(target class) error {
 	hasRoom, evicted := c.acceptor.descriptors.setClass(c, target)

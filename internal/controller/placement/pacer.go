@@ -5,6 +5,10 @@ import "time"
 const (
 	// maxRedirectCount bounds the redirects of one interval, and those that are pending while none completes.
 	maxRedirectCount = 128
+	// maxReturnCount replaces the first bound for displaced switches, while no replica's delivery delay exceeds maxReturnDelay.
+	// The next fault moves fewer switches once they have returned.
+	maxReturnCount = 2 * maxRedirectCount
+	maxReturnDelay = 250 * time.Millisecond
 	// A redirect is pending for at most redirectTimeout. Its switch is asked again after retryInterval, at the earliest.
 	redirectTimeout = 5 * time.Second
 	retryInterval   = time.Minute
@@ -53,7 +57,7 @@ func (p *pacer[S]) updateQuota(now time.Time, isOverloaded bool) int {
 	if now.Sub(p.lagTime) <= p.lagBackoff {
 		return 0
 	}
-	return min(max(maxRedirectCount-p.pendingCount, 2*completedCount), maxRedirectCount)
+	return min(max(maxRedirectCount-p.pendingCount, 2*completedCount), maxReturnCount)
 }
 
 func (p *pacer[S]) wasRedirected(stream S) bool { return !p.redirectTimes[stream].IsZero() }

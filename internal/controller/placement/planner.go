@@ -118,15 +118,23 @@ func (p *Planner[S]) PlanRedirects(now time.Time, view View, listStreams func() 
 		return nil
 	}
 	p.planned = nil
+	quota, returnQuota := min(quota, maxRedirectCount), quota
+	maxCount := maxReturnCount
+	if slices.ContainsFunc(append(slices.Clone(peers), view.Local), func(replica Replica) bool { return replica.DeliveryDelay > maxReturnDelay }) {
+		maxCount = maxRedirectCount
+	}
 	if relays := listRunning(true); len(relays) > 0 && !view.Local.IsRelay {
 		p.planEvacuation(now, relays, quota, listStreams)
 	} else if p.isShedding {
 		p.planEvacuation(now, peers, min(quota, view.Local.StreamCount-p.streamLimit-p.pendingCount), listStreams)
 	} else {
-		p.planBalance(now, view.Local, peers, min(quota, max(1, 2*maxRedirectCount/max(len(peers), 1))), listStreams)
+		p.planBalance(now, view.Local, peers, min(returnQuota, shareQuota(maxCount, len(peers))), listStreams)
 	}
 	return p.planned
 }
+
+// shareQuota returns one replica's part of count, so that a target gets at most twice that from all of its peers.
+func shareQuota(count, peerCount int) int { return min(count, max(1, 2*count/max(peerCount, 1))) }
 
 // getTolerance returns the difference from localCount that moves no switch, so that host churn moves no other.
 func getTolerance(localCount int) int { return max(minImbalance, localCount/toleranceDivisor) }
@@ -230,8 +238,8 @@ func (p *Planner[S]) planBalance(now time.Time, local Replica, peers []Replica, 
 		deficit -= 2 * p.pendingCount
 		if len(p.planned) == 0 && deficit > getTolerance(local.StreamCount) && now.Sub(history.failureTime) >= recoveryPeriod {
 			// All other replicas fill the peer at once, and their redirects take more than one interval.
-			count := min(len(residents), quota, 1+deficit/redirectDivisor, residentCount-meanCount-p.pendingCount,
-				1+peer.getFreeCapacity()/(2*sourceCount))
+			count := min(len(residents), quota, shareQuota(maxRedirectCount, sourceCount), 1+deficit/redirectDivisor,
+				residentCount-meanCount-p.pendingCount, 1+peer.getFreeCapacity()/(2*sourceCount))
 			for _, stream := range residents[:max(0, count)] {
 				p.addRedirect(now, stream, peer.Address)
 			}

@@ -112,3 +112,19 @@ func TestStoppingReplicaIsNoTargetOfRedirects(t *testing.T) {
 		}
 	}
 }
+
+func TestDisplacedSwitchesReturnTwiceAsFastWhileDeliveriesAreTimely(t *testing.T) {
+	for delay, expectedRate := range map[time.Duration]int{maxReturnDelay: 2048, 2 * maxReturnDelay: 1024} {
+		f := newFleet(3, 0)
+		f.addSwitches(30_000, f.replicas)
+		for _, replica := range f.replicas {
+			replica.getDelay = func(int) time.Duration { return delay }
+		}
+		f.advance(time.Second)
+		f.injectOutage(f.replicas[0], f.replicas, 5*time.Second)
+		f.advance(time.Second)
+		redirectCount := f.redirectCount
+		f.advance(time.Second)
+		require.Equal(t, expectedRate, f.redirectCount-redirectCount, "delay=%s", delay)
+	}
+}

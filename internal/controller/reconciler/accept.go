@@ -45,25 +45,36 @@ func (r *Reconciler) acceptConnections(ctx context.Context, listener net.Listene
 }
 
 func (r *Reconciler) serveConnection(ctx context.Context, accepted *acceptor.Connection) {
-	s := &session{reconciler: r, timerJitter: rand.N(emptyDeltaJitter), acceptTime: time.Now()}
+	s := &session{reconciler: r, acceptTime: time.Now()}
 	s.accepted, s.socket = accepted, newQueuedConnection(accepted.Conn)
+	r.connections.Store(s.socket, nil)
+	defer r.connections.Delete(s.socket)
+	for s.runSession(ctx) {
+		s = s.newSuccessor()
+	}
+}
+
+// runSession reports whether the switch has demoted the stream to a standby.
+func (s *session) runSession(ctx context.Context) (isDemoted bool) {
+	r := s.reconciler
+	s.timerJitter = rand.N(emptyDeltaJitter)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	defer s.replaceRetirementHook(nil)
 	defer s.cancel(nil)
-	context.AfterFunc(s.ctx, func() { _ = accepted.SetReadDeadline(time.Now()) })
-
-	r.connections.Store(s.socket, nil)
-	defer r.connections.Delete(s.socket)
+	keepReadable := context.AfterFunc(s.ctx, func() { _ = s.accepted.SetReadDeadline(time.Now()) })
 	hello, err := s.receiveHello()
 	if err != nil {
-		r.config.Logger.Debug("switch handshake failed", "address", accepted.RemoteAddr(), "error", err)
-		return
+		r.config.Logger.Debug("switch handshake failed", "address", s.accepted.RemoteAddr(), "error", err)
+		return false
 	}
 	err = s.serve(hello)
 	if errors.Is(err, os.ErrDeadlineExceeded) { // The end of s.ctx has interrupted a read.
 		err = cmp.Or(context.Cause(s.ctx), err)
 	}
-	s.closeStream(err)
+	isDemoted = errors.Is(err, errDemoted) && keepReadable()
+	if s.closeStream(err); isDemoted && r.config.Source.CheckSupersession() == nil {
+		return true
+	}
 	if s.sentReplicaList.Load() != nil { // A removed replica can stop before its next announcement.
 		s.sendReplicaList()
 	}
@@ -71,11 +82,12 @@ func (r *Reconciler) serveConnection(ctx context.Context, accepted *acceptor.Con
 	if r.config.Source.CheckSupersession() != nil { // The socket may hold a delta that the restore has discarded.
 		s.socket.resetSocket()
 	}
+	return false
 }
 
-func (s *session) receiveHello() (_ *protocol.Hello, err error) {
-	timeout := time.AfterFunc(responseTimeout, func() { s.cancel(context.DeadlineExceeded) })
-	defer timeout.Stop()
+// completeHandshake returns the first message.
+func (s *session) completeHandshake() (_ *protocol.SwitchMessage, err error) {
+	defer time.AfterFunc(responseTimeout, func() { s.cancel(context.DeadlineExceeded) }).Stop()
 	if s.connection, err = s.accepted.AcceptTLS(s.ctx, s.socket); err != nil {
 		return nil, err
 	}
@@ -88,9 +100,18 @@ func (s *session) receiveHello() (_ *protocol.Hello, err error) {
 	s.shard = s.reconciler.getShard(s.host.ID)
 	s.adoptCertificate(s.connection.ConnectionState().PeerCertificates[0])
 	s.reader = framing.NewReader(s.connection, protocol.MaxMessageSize)
-	message, err := s.receiveMessage()
-	if err == nil && message.Standby != nil {
-		timeout.Stop()
+	return s.receiveMessage()
+}
+
+func (s *session) receiveHello() (_ *protocol.Hello, err error) {
+	var message *protocol.SwitchMessage
+	isSuccessor := s.connection != nil
+	if isSuccessor {
+		s.adoptCertificate(s.connection.ConnectionState().PeerCertificates[0])
+	} else {
+		message, err = s.completeHandshake()
+	}
+	if isSuccessor || err == nil && message.Standby != nil {
 		message, err = s.serveStandby()
 	}
 	if err != nil {

@@ -111,6 +111,9 @@ func (r *Reconciler) rebalance() {
 	}
 	for address, sessions := range redirects {
 		r.metrics.redirects.Add(float64(len(sessions)))
+		for _, s := range sessions {
+			s.isRedirected.Store(true)
+		}
 		broadcastMessage(sessions, &protocol.ReplicaMessage{PreferredAddress: address})
 	}
 }

@@ -186,7 +186,7 @@ func (s *session) checkProcessRuns() error {
 // recordStreamEnd forgets the process of an attached session if it ended the stream, or was told to. A TCP
 // reset does not count: a clone that has taken over the address sends one. The caller holds d.mutex.
 func (d *shard) recordStreamEnd(s *session, cause error) (isDeliberate bool) {
-	deliberateCauses := []error{io.EOF, io.ErrUnexpectedEOF, syscall.EPIPE}
+	deliberateCauses := []error{io.EOF, io.ErrUnexpectedEOF, syscall.EPIPE, errDemoted}
 	if s.state != enforcement.StreamState_UNRESPONSIVE {
 		deliberateCauses = append(deliberateCauses, errIncompatible, errResyncRequired, errStopping)
 	}

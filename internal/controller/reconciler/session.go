@@ -38,6 +38,8 @@ type session struct {
 	cancel                  context.CancelCauseFunc
 	socket                  *queuedConnection
 	connection              *tls.Conn
+	writeMutex              sync.Mutex
+	hasSuccessor            bool // writeMutex guards it.
 	reader                  *framing.Reader
 	loopErr                 error // Why receiveAcknowledgments has ended the stream.
 	host                    pki.Identity
@@ -58,10 +60,10 @@ type session struct {
 	// Since Reconciler.startTime: when a heartbeat is due, the confirmation last reported, and when the socket last took a chunk.
 	heartbeatOffset, lastConfirmedOffset, lastChunkOffset atomic.Int64
 
-	isRenewing, isProbing, isRejected atomic.Bool
-	diagnostics                       diagnosticTable
-	expiryTime                        atomic.Pointer[time.Time]   // Of the handshake's certificate, or of the last one that this stream renewed.
-	stopRetirementHook                atomic.Pointer[func() bool] // Of the same certificate.
+	isRenewing, isProbing, isRejected, isRedirected atomic.Bool
+	diagnostics                                     diagnosticTable
+	expiryTime                                      atomic.Pointer[time.Time]   // Of the handshake's certificate, or of the last one that this stream renewed.
+	stopRetirementHook                              atomic.Pointer[func() bool] // Of the same certificate.
 
 	sentReplicaList  atomic.Pointer[protocol.ReplicaList]
 	replicaListMutex sync.Mutex // Keeps an older list from being sent after a newer one.
@@ -154,6 +156,8 @@ func (s *session) handleMessage(message *protocol.SwitchMessage) error {
 		return s.answerGrantRequest(message.GrantRequest)
 	case message.GranteeCheck != nil:
 		s.answerGranteeCheck(message.GranteeCheck)
+	case message.Standby != nil && s.isRedirected.Load():
+		return errDemoted
 	case message.AdmissionRequest != nil: // The Hello has overtaken it.
 	case message.SizeVT() == 0:
 		s.requestHeartbeat()
@@ -228,6 +232,11 @@ func (s *session) sendFromBuffer(buffer []byte, message *protocol.ReplicaMessage
 }
 
 func (s *session) writeFrame(frame []byte) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.hasSuccessor {
+		return errDemoted
+	}
 	if len(frame) <= maxUnbatchedSize {
 		_, err := s.connection.Write(frame)
 		return err

@@ -2,6 +2,7 @@ package reconciler
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -19,6 +20,20 @@ const (
 	// stallReportInterval separates the reports to one standby.
 	stallReportInterval = 250 * time.Millisecond
 )
+
+// errDemoted ends a stream whose switch has followed a redirect, and keeps the connection as its standby. That saves a handshake.
+var errDemoted = errors.New("the switch has made its stream a standby")
+
+// newSuccessor returns a session without a Hello for the connection of s, which has ended with errDemoted and writes nothing more.
+func (s *session) newSuccessor() *session {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.hasSuccessor = true
+	return &session{
+		reconciler: s.reconciler, shard: s.shard, socket: s.socket, connection: s.connection, reader: s.reader, host: s.host,
+		acceptTime: s.acceptTime, connectionState: connectionState{accepted: s.accepted},
+	}
+}
 
 // serveStandby returns the message that ends the standby.
 func (s *session) serveStandby() (*protocol.SwitchMessage, error) {

@@ -53,3 +53,26 @@ func testNewerStandbyAndHandoverCloseAStandby(t *testing.T) {
 	_, err = second.Receive()
 	require.ErrorIs(t, err, io.EOF)
 }
+
+func TestOnlyARedirectedStreamBecomesAStandby(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		redirected, other := f.startSwitch(1), f.startSwitch(2)
+		other.Send(&protocol.SwitchMessage{Standby: new(protocol.Standby)})
+		require.Contains(t, other.ReceiveDisconnect().Reason, "expected an acknowledgment")
+
+		previous := f.getSession(1)
+		previous.isRedirected.Store(true)
+		f.putRules(1, 1, 1) // The switch ignores this delta.
+		redirected.Send(&protocol.SwitchMessage{Standby: new(protocol.Standby)})
+		redirected.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.StandbyStatus != nil })
+		require.Empty(t, f.tracker.ListStreams(1))
+		require.Nil(t, f.tracker.GetUnclosedStream(1))
+		require.Equal(t, []uint64{1}, f.reconciler.listStandbyHosts())
+
+		previous.send(&protocol.ReplicaMessage{Disconnect: new(protocol.Disconnect)}) // It must not reach the connection.
+		version := f.putRules(1, 2, 2)
+		redirected.SendHello()
+		f.waitForAppliedVersion(1, redirected.Synchronize(version).Version)
+	})
+}

@@ -13,6 +13,8 @@ const (
 	redirectTimeout = 3 * time.Second
 	// minMoveInterval leaves a second redirect to another switch, unless this one has lost its stream since the first.
 	minMoveInterval = time.Minute
+	// A replica of at least demotionLevel takes a Standby message on a stream.
+	demotionLevel = 4
 )
 
 var errRebalanced = errors.New("rebalanced to another replica")
@@ -23,6 +25,8 @@ type redirectState struct {
 	redirectTarget *replica
 	// redirect is like a standby, but exists only until its replica proves to be current. It may be nil.
 	redirect *stream
+	// mayDemote is set if the replica that sent the latest redirect has demotionLevel.
+	mayDemote bool
 	// moveTime is when a redirect opened the synchronized stream, or zero.
 	moveTime time.Time
 	// duplicateTime is when a handshake last turned out to be unnecessary. The move is then left to another switch too.
@@ -86,6 +90,25 @@ func (a *Agent) openRedirect(ctx context.Context, target *replica) {
 	})
 }
 
+// demoteStream ends current, and keeps its connection as the standby. The caller holds the mutex.
+func (a *Agent) demoteStream(current *stream) {
+	replicas, now := &a.replicas, time.Now()
+	standby := &stream{
+		replica: current.replica, ctx: current.ctx, cancel: current.cancel, connection: current.connection, isConnected: true, isSuccessor: true,
+	}
+	standby.recordAnswer(now)
+	current.successor.Store(standby)
+	current.table, current.assembler = nil, deltaAssembler{}
+	current.replica.stream, current.replica.lastUseTime, current.replica.lastContactTime = nil, now, now
+	replicas.standby = standby
+	replicas.expireFreshness(now)
+	a.goroutines.Go(func() {
+		current.writeMutex.Lock()
+		defer current.writeMutex.Unlock()
+		_ = standby.sendMessage(&protocol.SwitchMessage{Standby: new(protocol.Standby)}) // A write error reaches the stream's reader too.
+	})
+}
+
 // beginRedirect requests the admission of a stream, which does not depend on the replica's budget for standbys.
 func (a *Agent) beginRedirect(s *stream) error {
 	if err := a.completeHandshake(s, false); err != nil {
@@ -108,7 +131,12 @@ func (a *Agent) handleRedirectStatus(message *protocol.ReplicaMessage) {
 	if replicas.standby != nil && replicas.standby.replica == next.replica {
 		replicas.closeStandby()
 	}
-	replicas.recordFailure(current, errRebalanced)
+	// The certificate of a stream with a renewal is about to expire, and a voter is no standby for a switch on a relay.
+	if replicas.mayDemote && replicas.standby == nil && current.renewal == nil && current.replica.isFallback == next.replica.isFallback {
+		a.demoteStream(current)
+	} else {
+		replicas.recordFailure(current, errRebalanced)
+	}
 	next.replica.stream, replicas.redirect, replicas.synchronizedAddress = next, nil, ""
 	replicas.recordProgress(next)
 	a.counters[counterConnectionAttempts].Add(1)

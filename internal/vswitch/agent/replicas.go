@@ -304,6 +304,11 @@ func (s *replicaSet) recordFailure(failed *stream, cause error) {
 	if s.preferred == failed.replica {
 		failed.replica.retryTime = now
 	}
+	s.expireFreshness(now)
+}
+
+// expireFreshness makes an attempt due at once.
+func (s *replicaSet) expireFreshness(now time.Time) {
 	if s.freshUntil.After(now) {
 		s.freshUntil = now
 	}

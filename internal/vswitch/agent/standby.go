@@ -100,6 +100,8 @@ func (s *replicaSet) recordResync(current *stream) {
 	s.moveTime = time.Time{}
 	if current.isRedirectTarget {
 		s.moveTime = time.Now()
+	}
+	if current.isRedirectTarget && s.standby == nil {
 		s.standbyTimer.Reset(0)
 	} else {
 		s.scheduleFirstStandby()

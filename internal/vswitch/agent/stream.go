@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,10 @@ type stream struct {
 	cancel     context.CancelCauseFunc
 	connection Connection  // Set before the Hello. Safe for concurrent writes.
 	isCopy     atomic.Bool // As in the Hello.
+	// successor is the standby that has taken over the connection. The stream then neither reads nor writes.
+	successor atomic.Pointer[stream]
+	// writeMutex is held for reading during each write, so that the successor can wait for those in progress.
+	writeMutex sync.RWMutex
 
 	// The agent's mutex guards the remaining fields.
 	renewal      *renewal         // The latest one sent on this stream, or nil.
@@ -43,6 +48,7 @@ type stream struct {
 	isStale          bool
 	isSynchronized   bool
 	isRedirectTarget bool // The stream was opened by a redirect.
+	isSuccessor      bool // Messages for its predecessor can precede the confirmation.
 	isStandbyReady   bool // The replica has confirmed the stream as a standby.
 }
 
@@ -56,14 +62,27 @@ func (s *stream) recordAnswer(now time.Time) {
 }
 
 func (s *stream) sendMessage(message *protocol.SwitchMessage) error {
+	s.writeMutex.RLock()
+	defer s.writeMutex.RUnlock()
+	if s.successor.Load() != nil {
+		return nil // The message is lost, as on a closed stream. An error would end the successor.
+	}
 	return framing.WriteMessage(s.connection, message)
+}
+
+// findLatest returns the stream that has the connection of s.
+func (s *stream) findLatest() *stream {
+	for next := s.successor.Load(); next != nil; next = s.successor.Load() {
+		s = next
+	}
+	return s
 }
 
 func (a *Agent) runStream(s *stream, sendFirstMessage func(*stream) error) {
 	err := a.exchangeMessages(s, sendFirstMessage)
 	a.mutex.Lock()
 	defer a.unlock()
-	if s == a.replicas.standby {
+	if s = s.findLatest(); s == a.replicas.standby {
 		a.replicas.recordStandbyFailure(err)
 		if s.isDeferred { // Its replica may have restarted, and then needs the commit proof again.
 			a.replicas.scheduleAttempt(0)
@@ -106,7 +125,7 @@ func (a *Agent) exchangeMessages(s *stream, sendFirstMessage func(*stream) error
 		if err != nil {
 			return err
 		}
-		if err := a.handleFrame(s, frame); err != nil {
+		if err := a.handleFrame(s.findLatest(), frame); err != nil {
 			return err
 		}
 	}
@@ -180,6 +199,9 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
+	if s.successor.Load() != nil || s.isSuccessor && !s.isStandbyReady && message.StandbyStatus == nil {
+		return nil, nil
+	}
 	if message.StandbyStatus != nil || s.table == nil {
 		return nil, a.handleStandbyStatus(s, message)
 	}
@@ -245,6 +267,7 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 		a.config.SaveReplicaAddresses(message.ReplicaList.Addresses, message.ReplicaList.FallbackAddresses)
 	case message.PreferredAddress != "" && (!a.config.UseStaticReplicas || a.replicas.findReplica(message.PreferredAddress) != nil):
 		a.replicas.startRedirect(message.PreferredAddress)
+		a.replicas.mayDemote = message.FeatureLevel >= demotionLevel
 	case message.DiagnosticRequest != nil:
 		request, table, commitProof := message.DiagnosticRequest, a.state.Table, a.state.CommitProof
 		a.goroutines.Go(func() {

@@ -13,6 +13,7 @@
 //	                                 <-- Delta             (the resync, always sent)
 //	Acknowledgment                   -->
 //	                                 <-- Delta ...         (one in flight at a time)
+//	Standby                          -->                   (only after a redirect; the connection continues with StandbyStatus)
 //
 // Update chunks precede a Delta whose updates exceed ChunkSize. The switch applies them only with that Delta.
 // A stream has exactly one resync. Either side recovers from any inconsistency by closing it.

@@ -385,6 +385,7 @@ func (x *ReplicaMessage) GetIsClusterLagging() bool {
 }
 
 // Standby is the first message of a connection that stays idle until the switch needs it and sends a Hello.
+// From feature level 4 it can also end a stream after a redirect. The switch then ignores all messages up to the StandbyStatus.
 type Standby struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
