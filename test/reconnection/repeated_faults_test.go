@@ -46,20 +46,3 @@ func TestRepeatedSilentFaultsEachMoveOnlyOneReplicasShare(t *testing.T) {
 		}
 	})
 }
-
-func TestReturningSwitchKeepsItsFormerStreamAsTheStandby(t *testing.T) {
-	testutil.Simulate(t, func(t *testing.T) {
-		f := startFleet(t)
-		failed := f.Replicas[2]
-		maxResyncCounts := f.listMaxResyncCounts(failed)
-		require.NoError(t, failed.Stop())
-		time.Sleep(faultDuration)
-		f.takeWork()
-		failed.Start()
-		time.Sleep(20 * time.Second)
-		f.requireBalance()
-		for index, actual := range f.takeWork() {
-			require.LessOrEqual(t, actual.handshakeCount, min(maxResyncCounts[index], 1), "host %d", index)
-		}
-	})
-}

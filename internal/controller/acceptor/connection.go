@@ -36,7 +36,7 @@ const (
 	reasonDescriptors = "descriptors"
 	reasonStandby     = "standby_budget"
 	reasonNotCurrent  = "not_current"
-	reasonNoStall     = "no_stall"
+	reasonNoStall     = protocol.RefusalNoStall
 )
 
 var errAbandoned = errors.New("the switch has closed the connection")

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"time"
 
 	"norvale.example/fabric/internal/wire/protocol"
@@ -34,4 +35,12 @@ func (s *replicaSet) takeEarlyAttempt(now time.Time) bool {
 		s.hedgeTime = s.freshUntil
 	}
 	return isEarly
+}
+
+// recordEarlyFailure lets another replica be asked, unless this one has answered that none has stalled.
+func (s *replicaSet) recordEarlyFailure(failed *stream, cause error, now time.Time) {
+	if refusal, isRefused := errors.AsType[*protocol.RefusalError](cause); !isRefused || refusal.Reason != protocol.RefusalNoStall {
+		failed.replica.retryTime, s.hedgeTime, s.earlyTime = s.freshUntil, now, now
+	}
+	s.scheduleAttempt(0)
 }

@@ -291,8 +291,8 @@ func (s *replicaSet) closeStream(closed *stream, cause error) {
 func (s *replicaSet) recordFailure(failed *stream, cause error) {
 	now := time.Now()
 	s.closeStream(failed, cause)
-	if failed.isEarly { // The synchronized stream is still fresh.
-		s.scheduleAttempt(0)
+	if failed.isEarly && now.Before(s.freshUntil) {
+		s.recordEarlyFailure(failed, cause, now)
 		return
 	}
 	delay := failed.replica.backoff.NextBackOff()

@@ -21,6 +21,9 @@ const (
 	// DeferralTimeout is when a switch renews a request that the replica has deferred or queued.
 	DeferralTimeout = 25 * time.Second
 
+	// RefusalNoStall refuses an early request because no replica has stalled.
+	RefusalNoStall = "no_stall"
+
 	// An AdmissionRequest follows admissionPrefix in the name of an ALPN protocol, which no server selects. A replica of 0.3.0
 	// ignores it, and a TCP proxy sees ordinary TLS.
 	admissionPrefix = "fabric-admission-1 "
