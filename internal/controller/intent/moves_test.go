@@ -1,8 +1,11 @@
 package intent
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,16 +29,37 @@ func TestPortRemembersEarlierHosts(t *testing.T) {
 	require.Equal(t, []uint64{f.readPort("p1").ID}, f.commit(`type: host_fence, name: h2`).Change.Networks[0].listEntryIDs(flowtable.KindPort))
 }
 
-func TestPortRemembersFirstHostAfterFiveMoves(t *testing.T) {
-	f := newFixture(t)
-	f.commit(`type: host_create, name: h5, tunnel_address: 192.0.2.5`, `type: host_create, name: h6, tunnel_address: 192.0.2.6`)
-	firstHostID := f.findPortRecord("p1").HostID
-	for _, host := range []string{"h2", "h3", "h4", "h5"} {
-		f.commit(`tenant: acme, name: p1, type: port_move, host: ` + host)
+func TestPortRemembersTheHostOnWhichItLastSettled(t *testing.T) {
+	f, now := newFixture(t), testTime
+	// moveThroughHosts returns the first of count new hosts.
+	moveThroughHosts := func(count int, interval time.Duration) (firstHostID uint64) {
+		for range count {
+			now = now.Add(interval)
+			name := fmt.Sprint("host-", f.Version())
+			command := f.newCommand("", fmt.Sprintf("type: host_create, name: %s, tunnel_address: 198.51.100.%d", name, f.Version()),
+				"tenant: acme, name: p1, type: port_move, host: "+name)
+			command.Time = now
+			_, err := f.Apply(f.logCommand(command))
+			require.NoError(t, err)
+			firstHostID = cmp.Or(firstHostID, f.findPortRecord("p1").HostID)
+		}
+		return firstHostID
 	}
+	firstHostID := f.findPortRecord("p1").HostID
+	moveThroughHosts(20, time.Second)
 	require.Contains(t, f.findPortRecord("p1").ListFormerHostIDs(), firstHostID)
-	f.commit(`tenant: acme, name: p1, type: port_move, host: h6`)
-	testutil.ExpectKnownBug(t, "second-move-loses-connections", slices.Contains(f.findPortRecord("p1").ListFormerHostIDs(), firstHostID))
+
+	moveThroughHosts(5, time.Hour)
+	require.Len(t, f.findPortRecord("p1").ListFormerHostIDs(), 4)
+
+	settledHostID := f.findPortRecord("p1").HostID
+	now = now.Add(time.Minute)
+	moveThroughHosts(20, time.Second)
+	require.Contains(t, f.findPortRecord("p1").ListFormerHostIDs(), settledHostID)
+
+	now = now.Add(time.Minute)
+	briefHostID := moveThroughHosts(6, time.Second)
+	testutil.ExpectKnownBug(t, "second-move-loses-connections", slices.Contains(f.findPortRecord("p1").ListFormerHostIDs(), briefHostID))
 }
 
 func TestPortRemembersTargetOfMigrationThatMoveEnds(t *testing.T) {
@@ -43,6 +67,6 @@ func TestPortRemembersTargetOfMigrationThatMoveEnds(t *testing.T) {
 		f := newFixture(t)
 		f.commit(`tenant: acme, name: p1, type: migration_begin, host: h2`)
 		f.commit(`tenant: acme, name: p1, type: ` + operation)
-		require.Equal(t, [3]uint64{expectedHostID}, f.findPortRecord("p1").EarlierHostIDs, operation)
+		require.Equal(t, [4]uint64{expectedHostID}, f.findPortRecord("p1").EarlierHostIDs, operation)
 	}
 }

@@ -190,6 +190,9 @@ func editPort(edit func(*transaction, *apitypes.Operation, *Port) *Error) func(*
 		}
 		next.PreviousHostID = t.zeroAtLevel1(findPreviousHostID(previous, &next))
 		if t.HasLevel(Level3) && next.HostID != previous.HostID {
+			if t.HasLevel(Level4) {
+				next.RecordStay(previous, t.command.Time)
+			}
 			next.RecordMove(previous)
 		}
 		portKind.write(t, previous, &next)

@@ -3,6 +3,7 @@ package record
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
@@ -12,6 +13,12 @@ import (
 
 // dnsNameOverhead is the tag and the length of a DNS name in a table entry.
 const dnsNameOverhead = 2
+
+// recentHostCount is the number of hosts before the previous one that a port remembers however long it stayed there.
+const recentHostCount = 3
+
+// settlingTime is long enough for a running host to have pulled a port's connections from all earlier ones.
+const settlingTime = time.Minute
 
 // A Port is an interface in a network.
 type Port struct {
@@ -30,12 +37,14 @@ type Port struct {
 	PreviousHostID uint64 // The last former HostID, which may be decommissioned; or 0.
 
 	// Zero below feature level 3.
-	EarlierHostIDs [3]uint64 // The former hosts before that one, the latest first; then zeros.
-	MoveCount      uint64    // The number of times that the port has left a host.
+	EarlierHostIDs [recentHostCount + 1]uint64 // The former hosts before that one, the latest first; then zeros. Only SettledHostID can be the last.
+	MoveCount      uint64                      // The number of times that the port has left a host.
 
 	// Zero below feature level 4.
 	GrantedHostIDs     []uint64 // Sorted. They may be decommissioned.
 	IsMigrationOffered bool     // Only while the port has exactly one host.
+	SettledHostID      uint64   // The last former host that had the port for settlingTime, or else its first.
+	MoveUnixSeconds    int64    // When HostID last changed, or 0.
 
 	// Outside has at most one of its fields, and none below feature level 4.
 	Outside flowtable.OutsideAccess
@@ -70,11 +79,12 @@ func (p *Port) ListHostIDs() []uint64 {
 }
 
 // ListLocations returns the ids, or 0, of all hosts that the port's table entry names. A nil port has none.
-func (p *Port) ListLocations() [6]uint64 {
-	if p == nil {
-		return [6]uint64{}
+func (p *Port) ListLocations() (locations [3 + len(Port{}.EarlierHostIDs)]uint64) {
+	if p != nil {
+		locations[0], locations[1], locations[2] = p.HostID, p.MigrationHostID, p.PreviousHostID
+		copy(locations[3:], p.EarlierHostIDs[:])
 	}
-	return [...]uint64{p.HostID, p.MigrationHostID, p.PreviousHostID, p.EarlierHostIDs[0], p.EarlierHostIDs[1], p.EarlierHostIDs[2]}
+	return locations
 }
 
 // ListFormerHostIDs returns the previous and the earlier hosts.
@@ -101,7 +111,18 @@ func (p *Port) RecordMove(previous *Port) {
 		return hostID == 0 || hostID == p.HostID || hostID == p.PreviousHostID
 	})
 	clear(p.EarlierHostIDs[:])
-	copy(p.EarlierHostIDs[:], hostIDs)
+	copy(p.EarlierHostIDs[:recentHostCount], hostIDs)
+	if slices.Index(hostIDs, p.SettledHostID) >= recentHostCount {
+		p.EarlierHostIDs[recentHostCount] = p.SettledHostID
+	}
+}
+
+// RecordStay precedes RecordMove from feature level 4. After any number of quick moves, the connections may still be on SettledHostID.
+func (p *Port) RecordStay(previous *Port, now time.Time) {
+	if previous.HostID != 0 && (p.SettledHostID == 0 || now.Unix()-p.MoveUnixSeconds >= int64(settlingTime/time.Second)) {
+		p.SettledHostID = previous.HostID
+	}
+	p.MoveUnixSeconds = now.Unix()
 }
 
 // GetTableSize returns 0 for a nil port, and for one without an entry at feature level 2.
@@ -135,6 +156,7 @@ func encodePort(p *Port, buffers *MessageBuffers) *storedpb.Port {
 		HostId: p.HostID, MigrationHostId: p.MigrationHostID, PreviousHostId: p.PreviousHostID,
 		EarlierHostIds: p.listEarlierHostIDs(), MoveCount: p.MoveCount, GrantedHostIds: p.GrantedHostIDs, IsMigrationOffered: p.IsMigrationOffered,
 		Addresses: addresses, Groups: p.Groups, Mac: p.MAC[:], Disabled: p.Disabled, DnsName: p.DNSName,
+		SettledHostId: p.SettledHostID, MoveUnixSeconds: p.MoveUnixSeconds,
 		Labels: p.Labels, IsSuspended: p.IsSuspended,
 		MaxBitsPerSecond: p.Limits.BitsPerSecond, MaxPacketsPerSecond: p.Limits.PacketsPerSecond,
 		MaxNewConnectionsPerSecond: p.Limits.NewConnectionsPerSecond, MaxConcurrentConnections: p.Limits.ConcurrentConnections,
@@ -152,6 +174,7 @@ func (p *Port) overwrite(m *storedpb.Port) *Port {
 		GrantedHostIDs: m.GrantedHostIds, IsMigrationOffered: m.IsMigrationOffered,
 		Addresses: collection.MapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled, Outside: decodeOutsideAccess(m),
 		VirtualPublicAddresses: collection.MapSlice(m.VirtualPublicAddresses, decodeAddress), DNSName: m.DnsName,
+		SettledHostID: m.SettledHostId, MoveUnixSeconds: m.MoveUnixSeconds,
 		Labels: m.Labels, IsSuspended: m.IsSuspended,
 		Limits: apitypes.PortLimits{
 			BitsPerSecond: m.MaxBitsPerSecond, PacketsPerSecond: m.MaxPacketsPerSecond,

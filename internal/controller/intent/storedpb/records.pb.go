@@ -731,6 +731,8 @@ type Port struct {
 	FirstSharedPort        uint32   `protobuf:"varint,20,opt,name=first_shared_port,json=firstSharedPort,proto3" json:"first_shared_port,omitempty"`
 	VirtualPublicAddresses [][]byte `protobuf:"bytes,21,rep,name=virtual_public_addresses,json=virtualPublicAddresses,proto3" json:"virtual_public_addresses,omitempty"`
 	DnsName                string   `protobuf:"bytes,25,opt,name=dns_name,json=dnsName,proto3" json:"dns_name,omitempty"`
+	SettledHostId          uint64   `protobuf:"varint,26,opt,name=settled_host_id,json=settledHostId,proto3" json:"settled_host_id,omitempty"`
+	MoveUnixSeconds        int64    `protobuf:"varint,27,opt,name=move_unix_seconds,json=moveUnixSeconds,proto3" json:"move_unix_seconds,omitempty"`
 	Labels                 []string `protobuf:"bytes,30,rep,name=labels,proto3" json:"labels,omitempty"`
 	IsSuspended            bool     `protobuf:"varint,31,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	unknownFields          protoimpl.UnknownFields
@@ -933,6 +935,20 @@ func (x *Port) GetDnsName() string {
 		return x.DnsName
 	}
 	return ""
+}
+
+func (x *Port) GetSettledHostId() uint64 {
+	if x != nil {
+		return x.SettledHostId
+	}
+	return 0
+}
+
+func (x *Port) GetMoveUnixSeconds() int64 {
+	if x != nil {
+		return x.MoveUnixSeconds
+	}
+	return 0
 }
 
 func (x *Port) GetLabels() []string {
@@ -2019,7 +2035,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
 	"dns_domain\x18\b \x01(\tR\tdnsDomain\x12(\n" +
 	"\rdefault_route\x18\t \x01(\bH\x00R\fdefaultRoute\x88\x01\x01B\x10\n" +
-	"\x0e_default_route\"\xc9\a\n" +
+	"\x0e_default_route\"\x9d\b\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -2047,7 +2063,9 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x0epublic_address\x18\x13 \x01(\fR\rpublicAddress\x12*\n" +
 	"\x11first_shared_port\x18\x14 \x01(\rR\x0ffirstSharedPort\x128\n" +
 	"\x18virtual_public_addresses\x18\x15 \x03(\fR\x16virtualPublicAddresses\x12\x19\n" +
-	"\bdns_name\x18\x19 \x01(\tR\adnsName\x12\x16\n" +
+	"\bdns_name\x18\x19 \x01(\tR\adnsName\x12&\n" +
+	"\x0fsettled_host_id\x18\x1a \x01(\x04R\rsettledHostId\x12*\n" +
+	"\x11move_unix_seconds\x18\x1b \x01(\x03R\x0fmoveUnixSeconds\x12\x16\n" +
 	"\x06labels\x18\x1e \x03(\tR\x06labels\x12!\n" +
 	"\fis_suspended\x18\x1f \x01(\bR\visSuspended\"\xf0\x04\n" +
 	"\x04Rule\x12\x0e\n" +

@@ -847,6 +847,20 @@ func (m *Port) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.MoveUnixSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveUnixSeconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.SettledHostId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledHostId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.DnsName) > 0 {
 		i -= len(m.DnsName)
 		copy(dAtA[i:], m.DnsName)
@@ -2269,6 +2283,12 @@ func (m *Port) SizeVT() (n int) {
 	l = len(m.DnsName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SettledHostId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledHostId))
+	}
+	if m.MoveUnixSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MoveUnixSeconds))
 	}
 	if len(m.Labels) > 0 {
 		for _, s := range m.Labels {
@@ -5217,6 +5237,44 @@ func (m *Port) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DnsName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledHostId", wireType)
+			}
+			m.SettledHostId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledHostId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveUnixSeconds", wireType)
+			}
+			m.MoveUnixSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoveUnixSeconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
