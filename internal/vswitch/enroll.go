@@ -25,6 +25,8 @@ type EnrollConfig struct {
 	Name, Rack           string
 	TunnelAddress        netip.AddrPort
 	CredentialsDirectory string
+	// KeepTunnelSocket, if set, gets a socket that has been bound to TunnelAddress since before the registration. It must duplicate fd.
+	KeepTunnelSocket func(fd int)
 }
 
 // Enroll registers a host and saves everything that Run needs. The private key
@@ -37,9 +39,11 @@ func Enroll(ctx context.Context, api *client.Client, config EnrollConfig) (hostI
 	}
 	defer directory.Close()
 	// A running switch must not act on the former files once the enrollment is committed.
-	err = durable.RunExclusively(ctx, config.CredentialsDirectory, func() (err error) {
-		hostID, err = registerHost(ctx, api, config)
-		return err
+	err = durable.RunExclusively(ctx, config.CredentialsDirectory, func() error {
+		return bindDuringEnrollment(config, func() (err error) {
+			hostID, err = registerHost(ctx, api, config)
+			return err
+		})
 	})
 	return hostID, err
 }

@@ -1,14 +1,17 @@
 package vswitch
 
 import (
+	"errors"
 	"net"
+	"net/http"
 	"net/netip"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/controllertest"
-	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/tablestore"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -37,12 +40,30 @@ func TestHostDoesNotEnrollInAClusterBehindItsTable(t *testing.T) {
 	require.Equal(t, expected, readEnrollment(config.CredentialsDirectory).addresses)
 }
 
-func TestKnownBugTunnelPortIsFreeUntilTheFirstStart(t *testing.T) {
+func TestEnrollmentKeepsOtherUsersFromTheTunnelAddress(t *testing.T) {
+	const otherUserID = 65534
 	cluster := controllertest.StartCluster(t, 1)
+	api := cluster.NewClient(cluster.Token, cluster.Replicas[0])
 	foreign, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer foreign.Close()
-	config := EnrollConfig{Name: "host-1", TunnelAddress: netip.MustParseAddrPort(foreign.LocalAddr().String()), CredentialsDirectory: t.TempDir()}
-	_, err = Enroll(t.Context(), cluster.NewClient(cluster.Token, cluster.Replicas[0]), config)
-	testutil.ExpectKnownBug(t, "local-user-binds-tunnel-port", err != nil)
+	file, err := foreign.File()
+	require.NoError(t, err)
+	defer file.Close()
+	if file.Chown(otherUserID, otherUserID) != nil {
+		t.Skip("SKIPPED: a socket of another user needs root")
+	}
+	address := foreign.LocalAddr().(*net.UDPAddr)
+	config := EnrollConfig{Name: "host-1", TunnelAddress: netip.MustParseAddrPort(address.String()), CredentialsDirectory: t.TempDir()}
+	_, err = Enroll(t.Context(), api, config)
+	require.ErrorContains(t, err, "user id 65534 has bound the tunnel address")
+	_, err = api.GetHost(t.Context(), config.Name)
+	require.True(t, client.HasStatus(err, http.StatusNotFound), "%v", err)
+
+	require.NoError(t, errors.Join(foreign.Close(), file.Close()))
+	var bindErr error
+	config.KeepTunnelSocket = func(int) { _, bindErr = net.ListenUDP("udp4", address) }
+	_, err = Enroll(t.Context(), api, config)
+	require.NoError(t, err)
+	require.ErrorIs(t, bindErr, syscall.EADDRINUSE)
 }
