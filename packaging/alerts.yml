@@ -209,6 +209,14 @@ groups:
         annotations:
           summary: A restore has disabled {{ $value }} public IPs. Run fabricctl backup restore-status.
 
+      - alert: FabricGuestServicesUnavailable
+        expr: fabric_switch_services_available == 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: The guests of {{ $labels.instance }} get no metadata. Its /readyz?verbose says why.
+
       - alert: FabricGatewayNotForwarding
         expr: fabric_switch_gateway_forwarding == 0
         for: 30s

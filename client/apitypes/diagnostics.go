@@ -63,6 +63,8 @@ type HostCounters struct {
 	Drops           map[string]uint64 `json:"drops" doc:"Dropped packets by reason."`
 	CachedFlowCount int               `json:"cached_flow_count"`
 	ConnectionCount int               `json:"connection_count"`
+
+	PendingDeviceVersion uint64 `json:"pending_device_version,omitzero" doc:"The switch is still creating the TAP devices of this or a later version."`
 }
 
 // A TraceRequest describes the first packet of a connection.

@@ -23,7 +23,7 @@ func main() {
 	defer runtime.KeepAlive(configureGarbageCollector())
 	root := &cobra.Command{Use: "fabric-switch", Short: "The virtual switch of one host"}
 	root.AddCommand(newEnrollCommand(), newRunCommand(), newReservePortsCommand(), newHoldTunnelPortCommand(), newWatchGatewayCommand())
-	root.AddCommand(newLibvirtCommand(), newHostTokenCommand(), newMetadataCommand(), newConfigureNamespaceCommand())
+	root.AddCommand(newLibvirtCommand(), newHostTokenCommand(), newMetadataCommand(), newConfigureNamespaceCommand(), newHandOverCommand())
 	daemon.Main(root)
 }
 
@@ -58,6 +58,11 @@ func newEnrollCommand() *cobra.Command {
 			return err
 		}
 		defer api.Close()
+		config.KeepTunnelSocket = func(fd int) {
+			if err := vswitch.PassToTunnelHolder(command.Context(), config.CredentialsDirectory, fd); err != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "warning: another user can bind the tunnel port until the switch starts: %v\n", err)
+			}
+		}
 		hostID, err := vswitch.Enroll(command.Context(), api, config)
 		if err != nil {
 			return err
@@ -112,6 +117,18 @@ func newWatchGatewayCommand() *cobra.Command {
 	return command
 }
 
+const handOverCommand = "hand-over-devices"
+
+func newHandOverCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    handOverCommand + " DEVICE...",
+		Short:  "Keep the TAP devices of a stopping switch, which starts this command, attached for its successor",
+		Args:   cobra.MinimumNArgs(1),
+		Hidden: true,
+		RunE:   func(_ *cobra.Command, names []string) error { return daemon.RunHandover(names) },
+	}
+}
+
 func newRunCommand() *cobra.Command {
 	var config vswitch.Config
 	command := &cobra.Command{
@@ -123,6 +140,7 @@ func newRunCommand() *cobra.Command {
 			config.Datapath.ReportStarvation = newStarvationHandler()
 			config.Datapath.TunnelHolderPath = vswitch.GetTunnelHolderPath(config.CredentialsDirectory)
 			config.Datapath.WatchdogCommand = []string{"/proc/self/exe", watchGatewayCommand} // An upgrade may have replaced the file.
+			config.Datapath.HandoverCommand = []string{"/proc/self/exe", handOverCommand}
 			completeServiceOptions(&config)
 			return vswitch.Run(command.Context(), config)
 		},

@@ -71,6 +71,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	status, statistics := c.agent.GetStatus(), c.forwarder.GetCounters()
 	addGauge("synchronized", "1 while a current replica sends the deltas.", convertBool(status.IsSynchronized))
 	addGauge("store_failed", "1 while the table in force is not durable.", convertBool(status.StoreErr != nil))
+	addGauge("services_available", "1 unless guests lack the metadata service.", convertBool(c.forwarder.datapath.CheckServices() == nil))
 	addGauge("cached_flows", "Entries in the flow cache.", float64(statistics.CachedFlowCount))
 	addGauge("connections", "Tracked connections.", float64(statistics.ConnectionCount))
 	if isGateway, err := c.forwarder.datapath.CheckGateway(); isGateway {

@@ -170,18 +170,10 @@ func receiveDescriptor(connection *net.UnixConn) (message byte, fd int, err erro
 	if err == nil && length == 0 {
 		err = io.EOF
 	}
-	if err != nil || rightsLength == 0 {
-		return payload[0], -1, err
+	if descriptors := ParseDescriptors(rights[:max(rightsLength, 0)]); err == nil && len(descriptors) > 0 {
+		return payload[0], descriptors[0], nil
 	}
-	header, data, _, err := unix.ParseOneSocketControlMessage(rights[:rightsLength])
-	if err != nil {
-		return payload[0], -1, err
-	}
-	descriptors, err := unix.ParseUnixRights(&unix.SocketControlMessage{Header: header, Data: data})
-	if len(descriptors) == 0 {
-		return payload[0], -1, err
-	}
-	return payload[0], descriptors[0], nil
+	return payload[0], -1, err
 }
 
 // A HolderClient is a connection to RunHolder. No other client gets the descriptor until Close.

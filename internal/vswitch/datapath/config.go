@@ -43,6 +43,8 @@ type Config struct {
 	SyntheticAddress, SyntheticPeerAddress netip.AddrPort
 	// EnableTAP gives every local port a persistent TAP device.
 	EnableTAP bool
+	// HandoverCommand is that of tap.Config.
+	HandoverCommand []string
 	// ConnectionFile, if set, backs the connection table so that it survives the process.
 	ConnectionFile string
 	// LiveUsagePath and UsageCheckpointPath are optional: see accounting.Config.

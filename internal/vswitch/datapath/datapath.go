@@ -68,7 +68,7 @@ func New(config Config) (*Datapath, error) {
 	}
 	steps := []func() error{
 		d.openAccounting, d.createServices, d.openUnderlay, d.createOwnershipTracker, d.openSyntheticSocket, d.openConnections,
-		d.createWorkers, d.initializeGuestMTU, d.createTAPManager, d.createGatewayManager,
+		d.createWorkers, d.createTAPManager, d.initializeGuestMTU, d.createGatewayManager,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -110,7 +110,13 @@ func (d *Datapath) Run(ctx context.Context) error {
 		current.poller.Stop()
 	}
 	err := group.Wait()
-	stopAccounting()
+	// Guests have no traffic until the next process starts, and both of these wait for the kernel.
+	var finalWrites sync.WaitGroup
+	finalWrites.Go(stopAccounting)
+	if d.taps != nil {
+		err = errors.Join(err, d.taps.Close())
+	}
+	finalWrites.Wait()
 	return errors.Join(err, d.Close())
 }
 

@@ -16,6 +16,7 @@ func (d *Datapath) createTAPManager() (err error) {
 	config := tap.Config{
 		TunnelAddress: d.config.TunnelAddress, ClusterID: d.config.ClusterID, HasStoredTable: d.config.HasStoredTable, StoredFiles: d.storedFiles,
 		GetTable: d.publisher.getTable, SetPorts: d.publisher.setTAPs, UpdateMTU: d.updateGuestMTU, Logger: d.config.Logger,
+		HandoverCommand: d.config.HandoverCommand,
 	}
 	if d.config.HasPrivilegedTunnelPort() {
 		reservation := underlay.NewSourcePortReservation(d.config.TunnelAddress, os.Geteuid())

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"norvale.example/fabric/internal/vswitch/tap"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -20,10 +19,8 @@ func (d *Datapath) GetGuestMTU() int { return d.underlay.GetMTU() - d.getTunnelO
 func (d *Datapath) getTunnelOverhead() int { return d.workers[0].tunnel.getOverhead() }
 
 func (d *Datapath) initializeGuestMTU() error {
-	if d.config.EnableTAP {
-		if previousMTU := tap.GetDeviceMTU(); previousMTU > 0 {
-			return d.underlay.InitializeMTU(previousMTU + d.getTunnelOverhead())
-		}
+	if d.taps != nil && d.taps.GetPreviousMTU() > 0 {
+		return d.underlay.InitializeMTU(d.taps.GetPreviousMTU() + d.getTunnelOverhead())
 	}
 	return d.underlay.InitializeMTU(0)
 }

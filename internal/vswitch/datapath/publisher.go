@@ -46,6 +46,8 @@ func (p *publisher) acquire() *snapshot {
 // getTable returns the table in force. It requires an earlier setTable.
 func (p *publisher) getTable() *flowtable.Table { return p.current.Load().table }
 
+func (p *publisher) hasTable() bool { return p.current.Load() != nil && p.getTable() != nil }
+
 func (p *publisher) isCurrent(s *snapshot) bool { return p.current.Load() == s }
 
 func (s *snapshot) release() { s.readers.RUnlock() }

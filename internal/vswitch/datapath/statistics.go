@@ -109,6 +109,8 @@ type Statistics struct {
 	// Drops counts dropped packets by reason. It omits zeros.
 	Drops                            map[string]uint64
 	CachedFlowCount, ConnectionCount int
+	// PendingDeviceVersion is tap.Manager.GetPendingVersion.
+	PendingDeviceVersion uint64
 }
 
 // GetStatistics returns the totals of all completed batches.
@@ -122,6 +124,9 @@ func (d *Datapath) GetStatistics() Statistics {
 	}
 	logged := d.flowLog.GetStatistics()
 	totals[flowLogRecords], totals[unloggedPackets] = logged.RecordCount, logged.LostPacketCount
+	if d.taps != nil && d.publisher.hasTable() {
+		statistics.PendingDeviceVersion = d.taps.GetPendingVersion()
+	}
 	d.services.AddCounters(statistics.Counters)
 	d.addTrackingStatistics(&statistics, &totals)
 	for _, current := range d.workers {

@@ -15,6 +15,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 // The kernel terminates the guests' TCP connections, in a network namespace that has only a TUN device and a listener. A child process creates
@@ -138,10 +140,7 @@ func receiveNamespace(socket int) (*namespace, error) {
 	if err != nil {
 		return nil, fmt.Errorf("receive descriptors: %w", err)
 	}
-	var descriptors []int
-	if messages, _ := unix.ParseSocketControlMessage(control[:controlSize]); len(messages) > 0 {
-		descriptors, _ = unix.ParseUnixRights(&messages[0])
-	}
+	descriptors := daemon.ParseDescriptors(control[:controlSize])
 	if len(descriptors) != descriptorCount {
 		for _, descriptor := range descriptors {
 			_ = unix.Close(descriptor)

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,10 @@ const checkInterval = time.Second
 // linkCheckPauseFactor bounds the share of CPU time of the periodic checks, each of which lists all devices.
 const linkCheckPauseFactor = 100
 
+// minHandoverDeviceCount is the number of devices from which a restart outside systemd keeps them attached. The kernel
+// takes over 1 ms to detach and attach each, during which no port has traffic. Fewer are not worth a process.
+const minHandoverDeviceCount = 32
+
 // Config configures a Manager.
 type Config struct {
 	// TunnelAddress names the host filter.
@@ -39,6 +44,8 @@ type Config struct {
 	Reservation *netio.PortReservation
 	// StoredFiles has the devices from systemd's descriptor store, by name.
 	StoredFiles map[string]*os.File
+	// HandoverCommand, if set, calls daemon.RunHandover.
+	HandoverCommand []string
 	// Pollers belong to the workers. Each device is added to one, with its port id as the token.
 	Pollers []*netio.Poller
 	// GetTable returns the table in force.
@@ -48,6 +55,11 @@ type Config struct {
 	// UpdateMTU returns the MTU of the devices. With an error, it returns the previous value.
 	UpdateMTU func(table *flowtable.Table) (int, error)
 	Logger    *slog.Logger
+}
+
+// getSwitchName identifies the switch within its network namespace.
+func (c *Config) getSwitchName() string {
+	return fmt.Sprintf("fabric-switch-%s-%d", c.TunnelAddress.Addr(), c.TunnelAddress.Port())
 }
 
 // A Port is the open device of one port.
@@ -80,6 +92,7 @@ type Manager struct {
 	linkCheckTime time.Time
 	// hasMTUError keeps a lasting error from being logged at every check.
 	hasMTUError bool
+	isClosed    bool
 
 	// deleting has the ids of the ports whose devices are being deleted.
 	deleting      sync.Map
@@ -89,6 +102,8 @@ type Manager struct {
 	// hasAdopted is closed once the first table has been reconciled. From then on, lastErr has the result of the last reconciliation.
 	hasAdopted chan struct{}
 	lastErr    atomic.Pointer[error]
+	// reconciledTable is the last table for each of whose ports reconcilePort has run.
+	reconciledTable atomic.Pointer[flowtable.Table]
 }
 
 // NewManager installs the host filter, and deletes the devices of other clusters.
@@ -105,16 +120,51 @@ func NewManager(config Config) (*Manager, error) {
 	}, nil
 }
 
-// Close leaves the devices in place. No other method may be in progress.
+// Close leaves the devices in place. Only the methods that are safe for concurrent use may be in progress. A second call does nothing.
 func (m *Manager) Close() error {
+	if m.isClosed {
+		return nil
+	}
+	m.isClosed = true
 	m.deletions.Wait()
 	m.config.SetPorts(nil)
 	var errs []error
 	maps.Copy(m.retained, m.ports)
+	m.handOverDevices()
 	for _, port := range m.retained {
 		errs = append(errs, port.Device.Close())
 	}
 	return errors.Join(append(errs, m.opener.close())...)
+}
+
+func (m *Manager) handOverDevices() {
+	if len(m.retained) < minHandoverDeviceCount || len(m.config.HandoverCommand) == 0 || daemon.HasDescriptorStore() {
+		return
+	}
+	descriptors := make(map[string]int)
+	for portID, port := range m.retained {
+		descriptors[getDeviceName(portID)] = port.Device.FD()
+	}
+	if err := daemon.StartHandover(m.config.HandoverCommand, m.config.getSwitchName(), descriptors); err != nil {
+		m.config.Logger.Warn("the TAP devices lose their carrier until the next start", "error", err)
+	}
+}
+
+// GetPreviousMTU returns the MTU of a device that an earlier process created, or 0. It must precede Start.
+func (m *Manager) GetPreviousMTU() int { return m.opener.initialLinks.GetTAPMTU(aliasPrefix) }
+
+// GetPendingVersion returns 0 if the manager has tried to create the device of each local port of the table in force. Otherwise it has
+// tried that for the tables before the returned version. It is safe for concurrent use, and requires a table.
+func (m *Manager) GetPendingVersion() uint64 {
+	reconciled := m.reconciledTable.Load()
+	switch {
+	case len(m.config.GetTable().ListChangedLocalPorts(reconciled)) == 0:
+		return 0
+	case reconciled == nil:
+		return 1
+	default:
+		return reconciled.Version() + 1
+	}
 }
 
 // RequestUpdate requests a reconciliation. It is safe for concurrent use.
@@ -161,12 +211,11 @@ func (m *Manager) run(ctx context.Context) {
 func (m *Manager) checkLinks() {
 	start := time.Now()
 	defer func() { m.linkCheckTime = start.Add(linkCheckPauseFactor * time.Since(start)) }()
-	m.coverDevices()
-	activeNames, err := netio.ListActiveLinks(m.deviceMTU)
-	if err != nil {
-		m.config.Logger.Warn("cannot list devices", "error", err)
+	links, err := netio.ListLinks()
+	if m.coverDevices(links, err); err != nil {
 		return
 	}
+	activeNames := links.ListActiveNames(m.deviceMTU)
 	for portID, port := range m.ports {
 		// A concurrent change can hide a device from the list, so forwarding stops only after an error.
 		if name := getDeviceName(portID); !activeNames[name] && netio.RestoreLink(port.Device, name, m.deviceMTU) != nil {
@@ -180,8 +229,12 @@ func (m *Manager) checkLinks() {
 	}
 }
 
-func (m *Manager) coverDevices() {
-	if err := m.opener.filter.CoverDevices(m.opener.getClusterAliasPrefix()); err != nil {
+// coverDevices takes the results of netio.ListLinks.
+func (m *Manager) coverDevices(links netio.Links, err error) {
+	if err == nil {
+		err = m.opener.filter.CoverDevices(links, m.opener.getClusterAliasPrefix())
+	}
+	if err != nil {
 		m.config.Logger.Warn("frames of a renamed TAP device may reach the host", "error", err)
 	}
 }
@@ -201,8 +254,10 @@ func (m *Manager) reconcile() {
 		}
 	}
 	var lastErr error
+	isComplete := true
 	for portID := range m.pending {
 		if _, isDeleting := m.deleting.Load(portID); isDeleting {
+			isComplete = false
 			continue // The end of the deletion causes another reconciliation.
 		}
 		if err := m.reconcilePort(portID); err != nil {
@@ -213,6 +268,9 @@ func (m *Manager) reconcile() {
 		}
 	}
 	m.lastErr.Store(&lastErr)
+	if isComplete {
+		m.reconciledTable.Store(table)
+	}
 }
 
 func (m *Manager) updateMTU(table *flowtable.Table) {
@@ -279,16 +337,25 @@ func (m *Manager) releaseDevice(portID uint64) *netio.TAP {
 	return device
 }
 
-// startForwarding moves a device from retained to ports.
-func (m *Manager) startForwarding(portID uint64) error {
-	port := m.retained[portID]
-	delete(m.retained, portID)
-	port.poller = m.selectPoller()
-	m.ports[portID] = port
+// startForwarding moves devices from retained to ports, except those that fail.
+func (m *Manager) startForwarding(portIDs ...uint64) (err error) {
+	deviceCounts := make(map[*netio.Poller]int)
+	for _, port := range m.ports {
+		deviceCounts[port.poller]++
+	}
+	for _, portID := range portIDs {
+		port := m.retained[portID]
+		delete(m.retained, portID)
+		port.poller = slices.MinFunc(m.config.Pollers, func(a, b *netio.Poller) int { return deviceCounts[a] - deviceCounts[b] })
+		deviceCounts[port.poller]++
+		m.ports[portID] = port
+	}
 	m.config.SetPorts(maps.Clone(m.ports))
-	err := port.poller.Add(port.Device.FD(), portID)
-	if err != nil {
-		m.stopForwarding(portID)
+	for _, portID := range portIDs {
+		if addErr := m.ports[portID].poller.Add(m.ports[portID].Device.FD(), portID); addErr != nil {
+			m.stopForwarding(portID)
+			err = addErr
+		}
 	}
 	return err
 }
@@ -303,19 +370,4 @@ func (m *Manager) stopForwarding(portID uint64) {
 	m.config.SetPorts(maps.Clone(m.ports))
 	port.stopPolling()
 	m.retainDevice(portID, port.Device)
-}
-
-// selectPoller returns the poller of the worker with the fewest devices.
-func (m *Manager) selectPoller() *netio.Poller {
-	deviceCounts := make(map[*netio.Poller]int)
-	for _, port := range m.ports {
-		deviceCounts[port.poller]++
-	}
-	selected := m.config.Pollers[0]
-	for _, candidate := range m.config.Pollers {
-		if deviceCounts[candidate] < deviceCounts[selected] {
-			selected = candidate
-		}
-	}
-	return selected
 }

@@ -3,8 +3,13 @@ package tap
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -27,17 +32,9 @@ func getDeviceName(portID uint64) string { return flowtable.FormatDeviceName(por
 
 // HasDevices reports whether a switch has created a device in this network namespace. It is true if the devices cannot be listed.
 func HasDevices() bool {
-	aliases, err := netio.ListTAPAliases()
-	for _, alias := range aliases {
-		if strings.HasPrefix(alias, aliasPrefix) {
-			return true
-		}
-	}
-	return err != nil
+	links, err := netio.ListLinks()
+	return err != nil || links.GetTAPMTU(aliasPrefix) > 0
 }
-
-// GetDeviceMTU returns the MTU of a device that an earlier process created, or 0.
-func GetDeviceMTU() int { return netio.GetTAPMTU(aliasPrefix) }
 
 // An opener opens and releases TAP devices. A device that it has opened belongs to this cluster, is covered
 // by the host filter, and keeps its carrier while systemd restarts the switch. It is not safe for concurrent use.
@@ -46,22 +43,35 @@ type opener struct {
 	filter *netio.HostFilter
 	// inherited has the descriptors of the previous process that openDevice has not returned yet, by device name.
 	inherited map[string]*netio.TAP
+	// takeHandedOver waits for the descriptors of daemon.StartHandover, which arrive in the background. inheritHandedOver sets it to nil.
+	takeHandedOver func() map[string]*netio.TAP
+	// initialLinks is from before the first table, until resumeDevices has used it.
+	initialLinks netio.Links
 }
 
 func newOpener(config *Config) (*opener, error) {
 	if err := unix.Access(netio.TAPControlPath, unix.R_OK|unix.W_OK); err != nil {
 		return nil, fmt.Errorf("TAP ports need access to %s: %w", netio.TAPControlPath, err)
 	}
-	filter, err := netio.OpenHostFilter(fmt.Sprintf("fabric-switch-%s-%d", config.TunnelAddress.Addr(), config.TunnelAddress.Port()))
+	filter, err := netio.OpenHostFilter(config.getSwitchName())
 	if err != nil {
 		return nil, fmt.Errorf("isolating the host from TAP ports needs CAP_NET_ADMIN and the nftables of Linux 5.12: %w", err)
 	}
-	o := &opener{config: config, filter: filter, inherited: make(map[string]*netio.TAP)}
-	o.inheritDevices()
-	if err := netio.RestoreLinkNames(); err != nil {
+	o := &opener{config: config, filter: filter, inherited: inheritDevices(maps.Values(config.StoredFiles))}
+	for name := range config.StoredFiles {
+		if o.inherited[name] == nil {
+			o.releaseDevice(name)
+		}
+	}
+	o.takeHandedOver = sync.OnceValue(func() map[string]*netio.TAP {
+		return inheritDevices(slices.Values(daemon.TakeHandedOverDescriptors(config.getSwitchName())))
+	})
+	go o.takeHandedOver()
+	o.initialLinks, err = netio.ListLinks()
+	if err := o.initialLinks.RestoreNames(); err != nil {
 		config.Logger.Error("cannot restore the name of a TAP device", "error", err)
 	}
-	err = o.deleteForeignDevices()
+	err = errors.Join(err, o.deleteForeignDevices(o.initialLinks.ListTAPAliases()))
 	if err == nil && config.Reservation != nil {
 		err = errors.Join(filter.ReserveSourcePorts(*config.Reservation), config.Reservation.Persist())
 	}
@@ -73,6 +83,7 @@ func newOpener(config *Config) (*opener, error) {
 
 // close leaves the descriptors in systemd's store.
 func (o *opener) close() error {
+	o.inheritHandedOver()
 	errs := []error{o.filter.Close()}
 	for _, device := range o.inherited {
 		errs = append(errs, device.Close())
@@ -80,24 +91,28 @@ func (o *opener) close() error {
 	return errors.Join(errs...)
 }
 
-func (o *opener) inheritDevices() {
-	for _, file := range o.config.StoredFiles {
-		device, err := netio.InheritTAP(file)
-		if err == nil {
-			o.inherited[file.Name()] = device
-		} else {
-			o.releaseDevice(file.Name())
+// inheritHandedOver must precede each use of inherited.
+func (o *opener) inheritHandedOver() {
+	if o.takeHandedOver != nil {
+		maps.Copy(o.inherited, o.takeHandedOver())
+		o.takeHandedOver = nil
+	}
+}
+
+// inheritDevices returns the devices among files that still exist, by name. It closes the files.
+func inheritDevices(files iter.Seq[*os.File]) map[string]*netio.TAP {
+	devices := make(map[string]*netio.TAP)
+	for file := range files {
+		if device, err := netio.InheritTAP(file); err == nil {
+			devices[file.Name()] = device
 		}
 	}
+	return devices
 }
 
 // deleteForeignDevices deletes the devices of other clusters, which disconnects their guests, because port ids restart in
 // each cluster. It must finish before the first table is stored, which would vouch for the devices of format 1.
-func (o *opener) deleteForeignDevices() error {
-	aliases, err := netio.ListTAPAliases()
-	if err != nil {
-		return err
-	}
+func (o *opener) deleteForeignDevices(aliases map[string]string) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentDeletionCount)
 	for name, alias := range aliases {
@@ -138,9 +153,10 @@ func (o *opener) getAlias(hostID uint64) string {
 // listOwnPorts returns the ports for which an earlier process of the host left a device. orphanIDs are those whose
 // device has another host id of the cluster, as after the machine was retired and enrolled again.
 func (o *opener) listOwnPorts(hostID uint64) (portIDs, orphanIDs []uint64, err error) {
-	aliases, err := netio.ListTAPAliases()
+	links, err := netio.ListLinks()
+	o.inheritHandedOver()
 	host := strconv.FormatUint(hostID, 10)
-	for name, alias := range aliases {
+	for name, alias := range links.ListTAPAliases() {
 		isOwn := alias == o.getAlias(hostID) || alias == format1AliasPrefix+host || o.inherited[name] != nil
 		if portID, ok := flowtable.ParseDeviceName(name); ok && isOwn {
 			portIDs = append(portIDs, portID)
@@ -152,6 +168,7 @@ func (o *opener) listOwnPorts(hostID uint64) (portIDs, orphanIDs []uint64, err e
 }
 
 func (o *opener) attachDevice(name string) (*netio.TAP, error) {
+	o.inheritHandedOver()
 	if device := o.inherited[name]; device != nil {
 		delete(o.inherited, name)
 		return device, nil

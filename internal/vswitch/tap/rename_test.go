@@ -111,7 +111,7 @@ func TestFramesOfOtherBridgePortReachHost(t *testing.T) {
 		datapathtest.RunScript(t, `ip link add bridge0 up address 02:00:00:00:00:02 type bridge; ip link set other up master bridge0
 			ip tuntap add tap0 mode tap; ip link set tap0 alias test master bridge0
 			ip address add 192.0.2.1/32 dev lo; for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`)
-		require.NoError(t, errors.Join(filter.AddDevices("tap0"), filter.CoverDevices("test")))
+		require.NoError(t, errors.Join(filter.AddDevices("tap0"), filter.CoverDevices(listLinks(t), "test")))
 		socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: 9})
 		require.NoError(t, err)
 		testutil.WaitUntil(t, "the host receives the datagram", func() bool {
@@ -168,7 +168,7 @@ func runWithRenamedDevice(t *testing.T, coveredScript, uncoveredScript string, c
 		require.NoError(t, errors.Join(filter.AddDevices("tap0"), netio.ActivateLink("tap0", "test", 1500)))
 		datapathtest.RunScript(t, coveredScript+`; ip link set tap0 address 02:00:00:00:00:01
 			ip address add 192.0.2.1/32 dev lo; for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`)
-		require.NoError(t, filter.CoverDevices("test"))
+		require.NoError(t, filter.CoverDevices(listLinks(t), "test"))
 		datapathtest.RunScript(t, uncoveredScript)
 		renameLink(t, "tap0", "renamed")
 		datapathtest.RunScript(t, "ip link set renamed up; ip link set guest up")
@@ -179,4 +179,10 @@ func runWithRenamedDevice(t *testing.T, coveredScript, uncoveredScript string, c
 		}
 		checkSocket(socket)
 	})
+}
+
+func listLinks(t *testing.T) netio.Links {
+	links, err := netio.ListLinks()
+	require.NoError(t, err)
+	return links
 }

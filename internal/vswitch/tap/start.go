@@ -3,6 +3,8 @@ package tap
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,7 +17,9 @@ import (
 func (m *Manager) Start(ctx context.Context, group *errgroup.Group) {
 	resumedIDs := m.resumeDevices()
 	m.reconcile()
-	m.coverDevices()
+	if len(m.ports) > len(resumedIDs) {
+		m.coverDevices(netio.ListLinks())
+	}
 	group.Go(func() error {
 		m.configureResumedDevices(resumedIDs)
 		close(m.hasAdopted)
@@ -62,29 +66,43 @@ func (m *Manager) adoptRetainedDevices() {
 func (m *Manager) resumeDevices() (resumedIDs []uint64) {
 	table := m.config.GetTable()
 	m.updateMTU(table)
-	aliases, _ := netio.ListTAPAliases()
+	ownAlias, initialAliases := m.opener.getAlias(table.HostID()), m.opener.initialLinks.ListTAPAliases()
+	m.opener.initialLinks = nil
+	portIDs := slices.DeleteFunc(table.ListChangedLocalPorts(nil), func(portID uint64) bool { return initialAliases[getDeviceName(portID)] != ownAlias })
 	var names []string
-	devices := make(map[uint64]*netio.TAP)
-	for _, portID := range table.ListChangedLocalPorts(nil) {
-		if name := getDeviceName(portID); aliases[name] == m.opener.getAlias(table.HostID()) {
-			if device, err := m.opener.attachDevice(name); err == nil {
-				names, devices[portID] = append(names, name), device
-			}
-		}
+	for _, portID := range portIDs {
+		names = append(names, getDeviceName(portID))
 	}
+	// The kernel compares the name of each chain with that of each device, so the chains take longest.
+	listLinks := sync.OnceValues(netio.ListLinks)
+	go listLinks() //nolint:errcheck // The second call returns the error.
 	filterErr := m.opener.filter.AddDevices(names...)
-	for portID, device := range devices {
-		if errors.Join(filterErr, device.DiscardQueuedFrames()) != nil {
-			m.opener.releaseDevice(getDeviceName(portID))
-			_ = device.Close() // It has nothing to flush.
-			continue
-		}
-		m.retainDevice(portID, device)
-		if m.startForwarding(portID) == nil {
+	links, err := listLinks()
+	m.coverDevices(links, err)
+	aliases := links.ListTAPAliases()
+	for index, portID := range portIDs {
+		if filterErr == nil && aliases[names[index]] == ownAlias && m.resumeDevice(portID) {
 			resumedIDs = append(resumedIDs, portID)
+		} else {
+			m.opener.releaseDevice(names[index])
 		}
 	}
-	return resumedIDs
+	_ = m.startForwarding(resumedIDs...)
+	return slices.DeleteFunc(resumedIDs, func(portID uint64) bool { return m.ports[portID] == nil })
+}
+
+// resumeDevice adds a device to retained, or returns false.
+func (m *Manager) resumeDevice(portID uint64) bool {
+	device, err := m.opener.attachDevice(getDeviceName(portID))
+	if err != nil {
+		return false
+	}
+	if device.DiscardQueuedFrames() != nil {
+		_ = device.Close() // It has nothing to flush.
+		return false
+	}
+	m.retainDevice(portID, device)
+	return true
 }
 
 // configureResumedDevices does what resumeDevices has left out.

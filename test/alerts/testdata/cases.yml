@@ -311,6 +311,8 @@ tests:
       - {series: 'fabric_consensus_has_quorum', values: 1x40}
       - {series: 'fabric_switch_gateway_forwarding{instance="a"}', values: 0x40}
       - {series: 'fabric_switch_gateway_forwarding{instance="b"}', values: 1x40}
+      - {series: 'fabric_switch_services_available{instance="a"}', values: 1x40}
+      - {series: 'fabric_switch_services_available{instance="b"}', values: 0x40}
       - {series: 'fabric_switch_dropped_packets_total{instance="b", reason="gateway_queue"}', values: 0+1000x40}
       - {series: 'fabric_switch_dropped_packets_total{instance="c", reason="uplink_full"}', values: 0+1000x40}
       - {series: 'fabric_switch_gateways{instance="c"}', values: 2x40}
@@ -323,4 +325,5 @@ tests:
         exp_samples:
           - {labels: '{alertname="FabricGatewayNotForwarding", instance="a"}', value: 1}
           - {labels: '{alertname="FabricGatewayOverloaded", instance="b"}', value: 1}
+          - {labels: '{alertname="FabricGuestServicesUnavailable", instance="b"}', value: 1}
           - {labels: '{alertname="FabricNoGatewayReachable", instance="d"}', value: 1}

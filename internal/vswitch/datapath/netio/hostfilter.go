@@ -27,8 +27,9 @@ const (
 	// arpInputHook is NF_ARP_IN.
 	arpInputHook   = 0
 	ipSourceOffset = 12
-	// maxBatchSize keeps the replies to one transaction within the netlink socket's default buffer.
-	maxBatchSize = 24
+	// maxBatchSize keeps a transaction and its replies within filterSocketBufferSize. Each transaction validates all chains.
+	maxBatchSize           = 1024
+	filterSocketBufferSize = 16 << 20
 )
 
 // A HostFilter keeps the frames that the switch writes to its TAP devices out of the host's IP and ARP
@@ -51,7 +52,8 @@ func OpenHostFilter(name string) (*HostFilter, error) {
 	var socket *netlink.Conn
 	connection, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(dialed *netlink.Conn) error {
 		socket = dialed
-		return nil
+		// With CAP_NET_ADMIN, these exceed the limits of net.core.
+		return errors.Join(dialed.SetReadBuffer(filterSocketBufferSize), dialed.SetWriteBuffer(filterSocketBufferSize))
 	}))
 	if err != nil {
 		return nil, fmt.Errorf("open nftables socket: %w", err)
@@ -89,7 +91,7 @@ func (f *HostFilter) AddDevices(names ...string) error {
 			}, markGuestFrame())
 		}
 		if err := f.connection.Flush(); err != nil {
-			return fmt.Errorf("add nftables chains %q: %w", batch, err)
+			return fmt.Errorf("add nftables chains for %d devices, starting with %q: %w", len(batch), batch[0], err)
 		}
 	}
 	return nil
@@ -126,9 +128,9 @@ func (f *HostFilter) RemoveDevice(name string) error {
 
 // CoverDevices drops the frames of the TAP devices whose alias has aliasPrefix, and of the devices on top of them, by device index.
 // On recent kernels the chain of AddDevices follows the name, so it does not mark the frames of a renamed device.
-func (f *HostFilter) CoverDevices(aliasPrefix string) error {
-	current, err := listGuestDevices(aliasPrefix)
-	if err := errors.Join(err, f.prepareIPChain(len(current))); err != nil {
+func (f *HostFilter) CoverDevices(links Links, aliasPrefix string) error {
+	current := selectGuestDevices(links, aliasPrefix, lacksAddress)
+	if err := f.prepareIPChain(len(current)); err != nil {
 		return err
 	}
 	for _, isCovered := range []bool{true, false} {
@@ -155,7 +157,7 @@ func (f *HostFilter) updateDeviceSets(current map[int]bool, isCovered bool) (err
 			err = errors.Join(err, updateSet(set, elements))
 		}
 		if err := errors.Join(err, f.connection.Flush()); err != nil {
-			return fmt.Errorf("update the nftables sets for the device indexes %d: %w", batch, err)
+			return fmt.Errorf("update the nftables sets for %d devices, starting with index %d: %w", len(batch), batch[0], err)
 		}
 		for _, index := range batch {
 			if isCovered {

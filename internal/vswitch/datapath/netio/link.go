@@ -1,14 +1,11 @@
 package netio
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 
-	rawnetlink "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -20,8 +17,6 @@ const (
 	originalNamePrefix = "fabric_"
 	// addressGenerationNone is IN6_ADDR_GEN_MODE_NONE.
 	addressGenerationNone = 1
-	// maxDumpAttemptCount bounds the retries of a listing that a concurrent change interrupted.
-	maxDumpAttemptCount = 10
 )
 
 // ActivateLink sets the alias and MTU of the named TAP device and brings it up.
@@ -56,18 +51,6 @@ func DisableIPv6Address(link netlink.Link) error {
 	return err
 }
 
-// ListActiveLinks returns the names of the devices that are up, and have a carrier and at least mtu.
-func ListActiveLinks(mtu int) (map[string]bool, error) {
-	devices, err := net.Interfaces()
-	names := make(map[string]bool)
-	for _, device := range devices {
-		if device.Flags&net.FlagRunning != 0 && device.MTU >= mtu {
-			names[device.Name] = true
-		}
-	}
-	return names, err
-}
-
 // RestoreLink gives the device of tap its name, its carrier and at least mtu, and brings it up.
 // If the name is taken, the device stays down and accepts no frame.
 func RestoreLink(tap *TAP, name string, mtu int) error {
@@ -90,23 +73,20 @@ func RestoreLink(tap *TAP, name string, mtu int) error {
 	return nil
 }
 
-func (t *TAP) findLink() (netlink.Link, error) {
+func (t *TAP) getCurrentName() (string, error) {
 	var request unix.Ifreq
 	if err := unix.IoctlIfreq(t.fd, unix.TUNGETIFF, &request); err != nil {
-		return nil, fmt.Errorf("get the device's current name: %w", err)
+		return "", fmt.Errorf("get the device's current name: %w", err)
 	}
-	return findLink(request.Name())
+	return request.Name(), nil
 }
 
-// RestoreLinkNames gives the devices that were renamed after ActivateLink their names back, and leaves them down.
-func RestoreLinkNames() error {
-	links, err := listLinks()
-	for _, link := range links {
-		if name := getOriginalName(link); name != link.Attrs().Name {
-			err = errors.Join(err, netlink.LinkSetDown(link), netlink.LinkSetName(link, name))
-		}
+func (t *TAP) findLink() (netlink.Link, error) {
+	name, err := t.getCurrentName()
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return findLink(name)
 }
 
 // getOriginalName returns the name that ActivateLink recorded for link, or else its current one.
@@ -132,32 +112,6 @@ func checkOriginalNameUnused(name string) error {
 	}
 }
 
-// WatchLinks calls onChange after each change of a device or its addresses, until ctx ends.
-func WatchLinks(ctx context.Context, onChange func()) error {
-	return watchGroups(ctx, unix.RTMGRP_LINK|unix.RTMGRP_IPV4_IFADDR|unix.RTMGRP_IPV6_IFADDR, onChange)
-}
-
-// watchGroups also calls onChange once it has subscribed, for the changes before that.
-func watchGroups(ctx context.Context, groups uint32, onChange func()) error {
-	socket, err := rawnetlink.Dial(unix.NETLINK_ROUTE, &rawnetlink.Config{Groups: groups})
-	if err != nil {
-		return fmt.Errorf("subscribe to device changes: %w", err)
-	}
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	for {
-		onChange()
-		// ENOBUFS stands for dropped notifications.
-		_, err := socket.Receive()
-		if ctx.Err() != nil {
-			return nil
-		}
-		if err != nil && !errors.Is(err, unix.ENOBUFS) {
-			return fmt.Errorf("receive device changes: %w", err)
-		}
-	}
-}
-
 // SetLinkMTU sets the MTU of the named device. The kernel lowers that of the devices on top of it.
 func SetLinkMTU(name string, mtu int) error {
 	link, err := findLink(name)
@@ -177,22 +131,6 @@ func GetLinkAlias(name string) (string, error) {
 		return "", err
 	}
 	return link.Attrs().Alias, nil
-}
-
-func listLinks() ([]netlink.Link, error) {
-	links, err := netlink.LinkList()
-	for attempt := 1; errors.Is(err, netlink.ErrDumpInterrupted) && attempt < maxDumpAttemptCount; attempt++ {
-		links, err = netlink.LinkList()
-	}
-	if err != nil {
-		return nil, fmt.Errorf("list devices: %w", err)
-	}
-	return links, nil
-}
-
-func listGuestDevices(aliasPrefix string) (map[int]bool, error) {
-	links, err := listLinks()
-	return selectGuestDevices(links, aliasPrefix, lacksAddress), err
 }
 
 // selectGuestDevices returns the indexes of the TAP devices whose alias has aliasPrefix, and of the macvlan and macvtap devices on them.
@@ -232,29 +170,6 @@ func lacksAddress(link netlink.Link) bool {
 func IsDetachedTAP(name string) bool {
 	link, err := findLink(name)
 	return err == nil && link.Attrs().RawFlags&unix.IFF_LOWER_UP == 0
-}
-
-// ListTAPAliases returns the alias of each TAP device, by name. A renamed device has its original name, unless that is taken.
-func ListTAPAliases() (map[string]string, error) {
-	links, err := listLinks()
-	if err != nil {
-		return nil, err
-	}
-	currentNames := make(map[string]bool)
-	for _, link := range links {
-		currentNames[link.Attrs().Name] = true
-	}
-	aliases := make(map[string]string)
-	for _, link := range links {
-		name := getOriginalName(link)
-		if currentNames[name] {
-			name = link.Attrs().Name
-		}
-		if link.Type() == "tuntap" {
-			aliases[name] = link.Attrs().Alias
-		}
-	}
-	return aliases, nil
 }
 
 // ClaimUnusedLink reports whether the named device is missing or has no device on top of it, in any network

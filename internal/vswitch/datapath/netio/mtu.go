@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -28,17 +27,6 @@ func FindAddressLink(address netip.Addr) (netlink.Link, error) {
 		return nil, fmt.Errorf("find the device with address %s: %w", address, err)
 	}
 	return link, nil
-}
-
-// GetTAPMTU returns the MTU of a TAP device whose alias has aliasPrefix, or 0.
-func GetTAPMTU(aliasPrefix string) int {
-	links, _ := listLinks()
-	for _, link := range links {
-		if strings.HasPrefix(link.Attrs().Alias, aliasPrefix) {
-			return link.Attrs().MTU
-		}
-	}
-	return 0
 }
 
 func getRoute(destination netip.Addr, options netlink.RouteGetOptions) (netlink.Route, error) {

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
+	rawnetlink "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -85,5 +86,5 @@ func (p *ReversePaths) IsFeasible(source [4]byte, deviceIndex int) bool {
 
 // WatchRoutes calls onChange after each change of a device, an IPv4 route or a next hop, until ctx ends.
 func WatchRoutes(ctx context.Context, onChange func()) error {
-	return watchGroups(ctx, unix.RTMGRP_LINK|unix.RTMGRP_IPV4_ROUTE|1<<(unix.RTNLGRP_NEXTHOP-1), onChange)
+	return watchGroups(ctx, unix.RTMGRP_LINK|unix.RTMGRP_IPV4_ROUTE|1<<(unix.RTNLGRP_NEXTHOP-1), func([]rawnetlink.Message) { onChange() })
 }

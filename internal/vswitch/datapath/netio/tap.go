@@ -30,7 +30,8 @@ var errRenamed = errors.New("the device has been renamed")
 func OpenTAP(name string) (*TAP, error) {
 	tap, err := openQueue(name)
 	for attempt := 1; errors.Is(err, errRenamed) && attempt < maxOpenAttemptCount; attempt++ {
-		restoreErr := RestoreLinkNames() // The error may concern another device.
+		links, listErr := ListLinks()
+		restoreErr := errors.Join(listErr, links.RestoreNames()) // The error may concern another device.
 		if tap, err = openQueue(name); err != nil {
 			err = errors.Join(err, restoreErr)
 		}
@@ -58,7 +59,11 @@ func InheritTAP(file *os.File) (*TAP, error) {
 		return nil, err
 	}
 	tap := &TAP{fd}
-	if err := errors.Join(setOwner(fd), RestoreLink(tap, file.Name(), 0)); err != nil {
+	name, err := tap.getCurrentName()
+	if err == nil && name != file.Name() {
+		err = RestoreLink(tap, file.Name(), 0)
+	}
+	if err := errors.Join(err, setOwner(fd)); err != nil {
 		_ = tap.Close()
 		return nil, fmt.Errorf("inherit TAP device %q: %w", file.Name(), err)
 	}

@@ -18,14 +18,20 @@ type MTUTracker struct {
 	// uplinks has one route per device that led to the peers, with only LinkIndex set. minPreference is the lowest of those routes.
 	uplinks       []netlink.Route
 	minPreference int64
+	// isRestored means that uplinks is yet to be listed, which few hosts need.
+	isRestored bool
 }
 
 // RestoreMTU adopts the result of an earlier process. Any device that fits mtu may have been its uplink, by a route other than the default.
 func (t *MTUTracker) RestoreMTU(mtu int) {
-	*t = MTUTracker{mtu: mtu, minPreference: 1}
-	links, _ := listLinks()
+	*t = MTUTracker{mtu: mtu, minPreference: 1, isRestored: true}
+}
+
+func (t *MTUTracker) restoreUplinks() {
+	t.isRestored = false
+	links, _ := ListLinks()
 	for _, link := range links {
-		if canReachPeers(link) && link.Attrs().MTU >= mtu {
+		if canReachPeers(link) && link.Attrs().MTU >= t.mtu {
 			t.uplinks = append(t.uplinks, netlink.Route{LinkIndex: link.Attrs().Index})
 		}
 	}
@@ -41,6 +47,9 @@ func (t *MTUTracker) GetUnderlayMTU(address netip.Addr, listPeers func() []netip
 	}
 	if address.IsLoopback() || canReachPeers(link) {
 		return link.Attrs().MTU, nil
+	}
+	if t.isRestored {
+		t.restoreUplinks()
 	}
 	peers := listPeers()
 	routes := listPeerRoutes(address, peers)
