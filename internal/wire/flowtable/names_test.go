@@ -1,6 +1,7 @@
 package flowtable_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -49,4 +50,40 @@ func TestResolveNameEqualsAScanOfThePorts(t *testing.T) {
 			}
 		}
 	})
+}
+
+// BenchmarkApplyPortChange compares a switch's work for one change in a network of 64,000 ports, without and with DNS names.
+func BenchmarkApplyPortChange(b *testing.B) {
+	const portCount = 64_000
+	for _, hasNames := range []bool{false, true} {
+		buildPort := func(index int, hostID uint64) flowtable.Entry {
+			port := flowtable.Port{
+				ID: 1<<46 + uint64(index), Addresses: []netip.Addr{netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)})}, Groups: []string{"web"},
+				Bindings: []flowtable.Binding{{HostID: 1<<46 + hostID, TunnelAddress: netip.MustParseAddrPort("192.0.2.1:6081")}},
+			}
+			if hasNames {
+				port.DNSName = fmt.Sprintf("server-%05d", index)
+			}
+			return port.Encode()
+		}
+		entries := []flowtable.Entry{flowtable.Network{ID: 1}.Encode()}
+		for index := range portCount {
+			entries = append(entries, buildPort(index, 1))
+		}
+		segment, _ := flowtable.NewEntrySet(1).Apply(entries, nil)
+		addition := segment.EncodeAddition()
+		table, err := flowtable.NewTable(1).Apply(flowtable.Delta{Version: 1, Digest: addition.DigestChange, Updates: addition.Encoded})
+		require.NoError(b, err)
+		for name, index := range map[string]int{"move": portCount / 2, "create": portCount} {
+			_, update := segment.Apply([]flowtable.Entry{buildPort(index, 2)}, nil)
+			delta := flowtable.Delta{BaseVersion: 1, Version: 2, Digest: table.Digest().Add(update.DigestChange), Updates: update.Encoded}
+			b.Run(fmt.Sprintf("%s/names=%t", name, hasNames), func(b *testing.B) {
+				for b.Loop() {
+					_, err = table.Apply(delta)
+				}
+				require.NoError(b, err)
+				b.ReportMetric(float64(len(update.Encoded)), "bytes/update")
+			})
+		}
+	}
 }
