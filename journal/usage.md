@@ -1,1 +1,75 @@
-# Usage
+# Usage, rule hits and flow logs
+
+## Problem
+
+A provider had no byte counter to bill from. A total must never decrease, and never count a byte twice, across restarts, migrations and outages.
+At 1.2 million ports the replicas have no CPU time, memory or packets to spare, and the largest tenant has ports on 16,000 hosts.
+
+## Where the totals live
+
+| Option | Why not |
+| --- | --- |
+| Ask the tenant's switches at each read | A host that is down, or a port that has left, lowers the total. One read would cost 16,000 queries. |
+| Increments in the Raft log | Exact and simple to read. But every relay would apply thousands of increments a second on its one applier, and hold a counter for each port. |
+| Increments to a store outside Raft | Applying each exactly once on each voter needs an ordered log again. |
+| **Cumulative records that merge by maximum** | Chosen. A record belongs to one port on one switch, and has a random id. A repeated, reordered or cloned report changes nothing. |
+
+These were reasoned, not built. The price of the last is that a record is never deleted, because a late copy of it would count again.
+
+**Reads.** Each voter's sum is a lower bound of the truth, so the largest of them is one too. A read asks all voters and needs a majority. If they differ, it
+first writes the result to a majority as a floor. So a read handles one number, whatever the size of the tenant. It waits 200 ms for the remaining voters,
+because one of the majority may have a new disk.
+
+**Repair.** A voter compares one digest per tenant with each other voter, and fetches the records of those that differ. Equal totals would not do as the digest: two voters
+can each lack another record of the same size.
+
+## Collection
+
+Switches could push their reports on acknowledgments. That would put work on the path of every change, and relays would have to forward it. Instead one follower
+polls 100 switches every 2 s with the existing diagnostic request, with one call to each replica that holds their streams. Its next request acknowledges the report. So the cost
+is constant, and a larger cluster only has older totals. Two collectors at once are harmless, which saves an election.
+
+`BenchmarkRegionStep` writes one step into a store with 1.2 million active ports. These runs shared 16 CPUs with a load average above 100.
+
+| Store | Records per step of 2 s | CPU ms per step, with compactions | Of one core | Size |
+| --- | --- | --- | --- | --- |
+| Snappy, memory tables of 8 MiB | 8,000 | 317 | 16% | 72 MB |
+| No compression, memory tables of 24 MiB | 4,000 | 112 | 6% | 127 MB |
+
+I had guessed 4% for the first row. Compactions took 43% of it, and reads of the previous values 39%, because every record is in another block.
+Halving the rate accounts for half of the time, and the two settings together for the rest.
+
+## On the switch
+
+| Option | Result |
+| --- | --- |
+| Counters in each flow cache entry | A hit reads two cache lines, with room for 12 more bytes. The ports, rules and counts need a third line, and each report a scan of the cache. |
+| Atomic counters of ports and rules | Up to four contended additions for each packet |
+| **An account per worker for each combination of ports and rules** | Chosen. The entry has its index. A packet adds to one hot line, and a batch takes one lock. |
+
+A killed switch loses nothing, because each batch copies its records to a mapped file in memory. A record from the checkpoint on disk is never continued: the controller may
+have a later value, below which new bytes would vanish. The boot id in each slot's check does the same for a mapped file that an operator put on a disk.
+
+During a migration a gateway sends each packet to both hosts. If the port's current host counted it, two hosts with different versions would both do so. So the gateway marks its second copy.
+
+`TestUsageEqualsACaptureAcrossRestartsMigrationsAndAnOutage` compares 92 MB in three directions with a packet socket in the guest, across two kills of the switch, a migration,
+an outage of the controller and the port's deletion. In the run that I logged, all three totals were equal to the byte.
+
+## Rule hits
+
+Two million rules times their hosts are too many records to store, so a read asks the span. Its result is reused for 1 ms per host, which bounds the queries for one network
+to 1,000 a second. An egress rule matches only a packet that has a destination, so its count told a tenant which addresses of a peer exist. Those hits are counted apart.
+
+## Flow logs
+
+A queue of events would need a record for each packet, or state in connection tracking. The log instead keeps each flow for a minute, and that table is also its queue:
+if the output blocks, flows stay, ports reach their share, and further packets are counted as lost. It counts packets, because counting lost flows would need their state.
+
+## A guest's presence
+
+The switch already tests for a guest by adding a passthru device, which keeps a guest from attaching meanwhile. A status must change nothing, so it reads the device's unicast
+addresses. The library's call dumps those of all devices, which took 30 ms of kernel time for 1,000 ports. A request with a link's header makes the kernel filter them.
+
+## A wrong measurement
+
+The first lab runs showed no cost of collection, because an emulated table has no index of local ports and so reported nothing. A screenshot of the console revealed it.
