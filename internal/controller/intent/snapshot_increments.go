@@ -49,7 +49,7 @@ func newSectionChanges[T any, M record.Message](removed, added []T, encode func(
 
 // newPointerChanges is newSectionChanges for pointers to immutable values. It does not encode a value that was added and removed again.
 func newPointerChanges[T comparable, M record.Message](removed, added []T, encode func(T) M) sectionChanges {
-	getChanges := sync.OnceValue(func() sectionChanges {
+	return newDeferredChanges(func() sectionChanges {
 		netCounts := make(map[T]int, len(added))
 		for _, value := range added {
 			netCounts[value]++
@@ -64,6 +64,11 @@ func newPointerChanges[T comparable, M record.Message](removed, added []T, encod
 		})
 		return newSectionChanges(removed, added, encode)
 	})
+}
+
+// newDeferredChanges calls listChanges once, when the increment is encoded.
+func newDeferredChanges(listChanges func() sectionChanges) sectionChanges {
+	getChanges := sync.OnceValue(listChanges)
 	return sectionChanges{
 		func(yield func(record.Message) bool) { getChanges().removed(yield) },
 		func(yield func(record.Message) bool) { getChanges().added(yield) },

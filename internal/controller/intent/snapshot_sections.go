@@ -151,8 +151,11 @@ func captureSpanIntervals(s *State) iter.Seq[*storedpb.SpanInterval] {
 }
 
 func captureSpanChanges(s *State) sectionChanges {
-	removed, added := s.spans.TakeChanges()
-	return newSectionChanges(removed, added, newIntervalEncoder())
+	listChanges := s.spans.TakeChanges()
+	return newDeferredChanges(func() sectionChanges {
+		removed, added := listChanges()
+		return newSectionChanges(removed, added, newIntervalEncoder())
+	})
 }
 
 // newIntervalEncoder returns a function that overwrites its previous result.

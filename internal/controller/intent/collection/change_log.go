@@ -21,6 +21,9 @@ func (l *ChangeLog[T]) RecordAddition(value T) {
 	}
 }
 
+// Len returns the number of recorded removals and additions.
+func (l *ChangeLog[T]) Len() int { return len(l.removed) + len(l.added) }
+
 // Take empties the log, and returns its values in the order of their recording.
 func (l *ChangeLog[T]) Take() (removed, added []T) {
 	removed, added = l.removed, l.added

@@ -47,13 +47,13 @@ func (s *Set) UpdateMembers(changes []CountChange, version uint64, mergesInterva
 		member := span.FindMember(change.TargetID)
 		if member == nil {
 			joined = append(slices.Grow(joined, len(changes)-index), Member{HostID: change.TargetID, JoinedAt: version, referenceCount: change.Increment})
-			s.changes.RecordAddition(Interval{span.NetworkID, change.TargetID, version, OpenEnd})
+			s.changes.recordAddition(Interval{span.NetworkID, change.TargetID, version, OpenEnd})
 			continue
 		}
 		member.referenceCount += change.Increment
 		if member.referenceCount == 0 {
 			left = append(slices.Grow(left, len(changes)-index), Interval{span.NetworkID, member.HostID, member.JoinedAt, version})
-			s.changes.RecordRemoval(member.toInterval(span.NetworkID))
+			s.changes.recordRemoval(member.toInterval(span.NetworkID))
 		}
 	}
 	span.Members = collection.InsertSorted(span.Members, joined, compareMembers)
@@ -113,7 +113,7 @@ func (s *Set) Install(prepared *Set, changes []Change, version uint64) {
 		for index := range span.Closed {
 			span.Closed[index].LeftAt = min(span.Closed[index].LeftAt, version)
 		}
-		s.recordReplacement(s.Get(span.NetworkID), *span)
+		s.recordReplacement(*span)
 		s.byNetwork[span.NetworkID], span.captureCount = span, s.captureCount
 		if len(span.Closed) > 0 {
 			s.withClosedIntervals[span.NetworkID] = span

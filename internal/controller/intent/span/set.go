@@ -16,7 +16,7 @@ type Set struct {
 	withClosedIntervals map[uint64]*Span
 	networksByHost      map[uint64][]uint64 // The sorted networks that have a port on each host.
 	departuresByHost    map[uint64]uint64   // The highest LeftAt of each host's closed intervals.
-	changes             collection.ChangeLog[Interval]
+	changes             changeTracker
 	// captureCount is the number of calls of CaptureIntervals. A Span of an earlier count is replaced instead of written.
 	captureCount uint32
 }
@@ -102,6 +102,7 @@ func (s *Set) CaptureIntervals() (open, closed iter.Seq[Interval]) {
 }
 
 func (s *Set) getWritableSpan(networkID uint64) *Span {
+	s.beginWrite(networkID)
 	writable := s.byNetwork[networkID]
 	if writable == nil {
 		writable = &Span{NetworkID: networkID, captureCount: s.captureCount}
@@ -124,7 +125,7 @@ func (s *Set) AddInterval(interval Interval) {
 		s.addClosedIntervals(span, interval)
 	} else if span.FindMember(interval.HostID) == nil {
 		span.Members = collection.InsertSorted(span.Members, []Member{{HostID: interval.HostID, JoinedAt: interval.JoinedAt}}, compareMembers)
-		s.changes.RecordAddition(interval)
+		s.changes.recordAddition(interval)
 	}
 }
 
@@ -134,7 +135,7 @@ func (s *Set) addClosedIntervals(span *Span, intervals ...Interval) {
 	s.withClosedIntervals[span.NetworkID] = span
 	for _, interval := range intervals {
 		s.recordDeparture(interval.HostID, interval.LeftAt)
-		s.changes.RecordAddition(interval)
+		s.changes.recordAddition(interval)
 	}
 }
 
@@ -160,7 +161,7 @@ func (s *Set) Prune(getAppliedVersion func(hostID uint64) uint64) (networkIDs []
 			appliedVersion, keepsInterval := appliedVersions[interval.HostID]
 			isPruned := !keepsInterval || appliedVersion >= interval.LeftAt
 			if isPruned {
-				s.changes.RecordRemoval(interval)
+				s.changes.recordRemoval(interval)
 			}
 			return isPruned
 		}))

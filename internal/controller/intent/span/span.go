@@ -10,8 +10,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-
-	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // OpenEnd is the LeftAt of a host that is still in the span.
@@ -90,14 +88,14 @@ func (s *Span) cloneForWrite() {
 
 // mergeExcessIntervals joins the newest closed intervals of each host that has too many. That only raises the requirement
 // of the versions between them, to a version below one that the host must apply anyway.
-func (s *Span) mergeExcessIntervals(changes *collection.ChangeLog[Interval]) {
+func (s *Span) mergeExcessIntervals(changes *changeTracker) {
 	merged := s.Closed[:0]
 	for _, interval := range s.Closed {
 		if count := len(merged); count >= MaxClosedIntervalCount && merged[count-MaxClosedIntervalCount].HostID == interval.HostID {
-			changes.RecordRemoval(merged[count-1])
-			changes.RecordRemoval(interval)
+			changes.recordRemoval(merged[count-1])
+			changes.recordRemoval(interval)
 			merged[count-1].LeftAt = interval.LeftAt
-			changes.RecordAddition(merged[count-1])
+			changes.recordAddition(merged[count-1])
 		} else {
 			merged = append(merged, interval)
 		}
