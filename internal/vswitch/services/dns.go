@@ -14,7 +14,6 @@ import (
 const (
 	// maxUDPMessageSize is the usual EDNS limit. It also bounds a query over TCP, and so the work of parsing one.
 	maxUDPMessageSize = 1232
-	dnsHeaderSize     = 12
 	// A connection takes no query after dnsIdleTimeout without one, or after maxDNSConnectionAge.
 	dnsIdleTimeout, maxDNSConnectionAge = 10 * time.Second, flowLifetime - flowGracePeriod
 )
@@ -66,17 +65,17 @@ func (s *Server) serveDNSConnection(c *connection) {
 func (s *Server) answerQuery(q *query, encoded []byte) (forward func()) {
 	table := s.config.GetTable()
 	port, isLocal := table.GetLocalEndpoint(q.client.portID)
-	if !isLocal || port.Disabled || len(encoded) < dnsHeaderSize || len(encoded) > maxUDPMessageSize {
+	if !isLocal || port.Disabled {
 		return nil
 	}
-	parseErr := q.message.Unpack(encoded)
-	if q.message.Response {
+	if len(encoded) > maxUDPMessageSize || q.message.Unpack(encoded) != nil || q.message.Response || len(q.message.Question) == 0 {
+		s.counters.dnsInvalid.Add(1)
 		return nil
 	}
 	s.counters.dnsQueries.Add(1)
 	q.maxReplySize = s.getMaxReplySize(q, table, port.NetworkID)
 	reply := new(dns.Msg)
-	if reply.Rcode = checkQuery(&q.message, parseErr); reply.Rcode == dns.RcodeSuccess && !answerFromTable(table, port.NetworkID, q.message.Question[0], reply) {
+	if reply.Rcode = checkQuery(&q.message); reply.Rcode == dns.RcodeSuccess && !answerFromTable(table, port.NetworkID, q.message.Question[0], reply) {
 		switch {
 		case len(s.config.Resolvers) == 0 || !table.AllowsOutsideNames(&port, q.tuple.DestinationIP.ToAddr()):
 			reply.Rcode = dns.RcodeRefused
@@ -100,11 +99,11 @@ func (s *Server) forwardQuery(q *query) {
 }
 
 // checkQuery returns the response code of a query that gets no answer, or else dns.RcodeSuccess.
-func checkQuery(message *dns.Msg, parseErr error) int {
+func checkQuery(message *dns.Msg) int {
 	switch edns := message.IsEdns0(); {
 	case message.Opcode != dns.OpcodeQuery:
 		return dns.RcodeNotImplemented
-	case parseErr != nil || len(message.Question) != 1:
+	case len(message.Question) > 1:
 		return dns.RcodeFormatError
 	case edns != nil && edns.Version() != 0:
 		return dns.RcodeBadVers

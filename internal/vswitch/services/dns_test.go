@@ -142,6 +142,17 @@ func TestPendingQueriesOfOnePortLeaveAnotherItsResolver(t *testing.T) {
 	require.Equal(t, "NOERROR 192.0.2.80", summarizeReply(f.exchangeQuery(blueGuest, newQuery("www.example.", dns.TypeA))))
 }
 
+func TestDatagramThatIsNoQueryGetsNoAnswer(t *testing.T) {
+	f := newFixture(t, Options{})
+	response, err := new(dns.Msg).SetReply(newQuery("web.", dns.TypeA)).Pack()
+	require.NoError(t, err)
+	for _, payload := range [][]byte{nil, make([]byte, 40), []byte("this text is no DNS message"), response} {
+		f.answerDatagram(f.getClient(redGuest.ID), f.buildRequest(flowtable.ServiceDNS, newGatewayFlow(redGuest).BuildUDP(4000, flowtable.DNSPort, payload)))
+	}
+	require.Empty(t, f.frames)
+	require.EqualValues(t, 4, f.counters.dnsInvalid.Load())
+}
+
 func TestPacketLimitIsPerPort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, request := newFixture(t, Options{}), newQuery("web.", dns.TypeA)

@@ -64,7 +64,7 @@ type Server struct {
 	config   Config
 	resolver resolver
 	stack    tcpStack
-	counters struct{ dnsQueries, dnsForwarded, dnsRefused, dnsFailed, metadataRequests, metadataFailed, lostReplies atomic.Uint64 }
+	counters struct{ dnsQueries, dnsInvalid, dnsForwarded, dnsRefused, dnsFailed, metadataRequests, metadataFailed, lostReplies atomic.Uint64 }
 	// socketCount counts the connections and the forwarded queries of all clients.
 	socketCount atomic.Int32
 	// fileReadSlots bounds the threads that a stalled disk can block.
@@ -221,6 +221,7 @@ func (s *Server) getSocketLimit(maxCount int) int {
 // AddCounters stores the totals since New in counters.
 func (s *Server) AddCounters(counters map[string]uint64) {
 	counters["dns_queries"] = s.counters.dnsQueries.Load()
+	counters["invalid_dns_messages"] = s.counters.dnsInvalid.Load()
 	counters["forwarded_dns_queries"] = s.counters.dnsForwarded.Load()
 	counters["refused_dns_queries"] = s.counters.dnsRefused.Load()
 	counters["failed_dns_queries"] = s.counters.dnsFailed.Load()

@@ -111,3 +111,13 @@ func TestPayloadDetectsChangedHeadersAndGatewayReplies(t *testing.T) {
 	datagram.PortID++
 	require.False(t, isGatewayReply(&datagram))
 }
+
+func TestOnlyTheGatewaysDNSErrorIsNoDelivery(t *testing.T) {
+	refusal := []byte{payloadFormatVersion, 0, 0x80, 5, 0, 1, 0, 0, 0, 0, 0, 0}
+	datagram := synthetic.Datagram{Packet: synthetic.Packet{SourceMAC: gatewayMAC, Protocol: synthetic.UDP, SourcePort: dnsPort, Payload: refusal}}
+	require.True(t, isGatewayReply(&datagram))
+	datagram.SourceMAC[0]++
+	require.False(t, isGatewayReply(&datagram))
+	datagram.SourceMAC, refusal[2] = gatewayMAC, 0
+	require.False(t, isGatewayReply(&datagram))
+}

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"cmp"
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -144,8 +145,17 @@ func (w *worker) receivePackets(b *batch) error {
 	})
 }
 
-// isGatewayReply reports whether datagram is the switch's own answer to a ping of the gateway.
+const dnsPort, dnsHeaderSize = 53, 12
+
+var gatewayMAC = [6]byte{0x06, 0xfa, 0xb1, 0x00, 0x00, 0x01}
+
+// isGatewayReply reports whether datagram is the switch's own answer to a ping of the gateway, or
+// its DNS server's error for a payload that parses as a query. That error has no records, and the payload's first bytes as its id.
 func isGatewayReply(datagram *synthetic.Datagram) bool {
+	if header := datagram.Payload; datagram.Protocol == synthetic.UDP && datagram.SourcePort == dnsPort && len(header) >= dnsHeaderSize {
+		isError := header[2]&0x80 != 0 && header[3]&0x0f != 0
+		return datagram.SourceMAC == gatewayMAC && header[0] == payloadFormatVersion && isError && binary.BigEndian.Uint16(header[6:]) == 0
+	}
 	request := datagram.BuildReply()
 	sent, isIntact := parsePayload(&request)
 	return datagram.EchoReply && isIntact && !sent.isReply && sent.senderPortID == datagram.PortID
