@@ -27,7 +27,7 @@ func (r *run) makeChange() {
 	drawChoice(r.random, []choice[func()]{
 		{14, r.revokeAny}, {4, r.createRule}, {2, r.createPeering}, {2, r.createTenant}, {4, r.moveAnyPort},
 		{4, r.queryPendingVersions}, {4, r.queryTenant}, {2, r.commitUnusualName}, {1, r.commitLargeTransaction}, {2, r.createRoute},
-		{2, r.createPublicIP}, {1, r.changeGateway},
+		{r.getLevel4Weight(2), r.createPublicIP}, {r.getLevel4Weight(1), r.changeGateway},
 	})()
 }
 
@@ -83,7 +83,7 @@ func (r *run) revokeAny() { r.revokeOn(r.pickTargetMachine()) }
 func (r *run) revokeOn(m *machine) {
 	deletionType := drawChoice(r.random, []choice[string]{
 		{6, client.OperationRuleDelete}, {2, client.OperationPeeringDelete}, {1, client.OperationPortDelete},
-		{1, client.OperationRouteDelete}, {1, client.OperationVirtualIPDelete}, {1, client.OperationPublicIPDelete},
+		{1, client.OperationRouteDelete}, {1, client.OperationVirtualIPDelete}, {r.getLevel4Weight(1), client.OperationPublicIPDelete},
 	})
 	r.deleteResources(cmp.Or(r.pickResource(deletionType, nil, m), r.pickResource(client.OperationRuleDelete, nil, m)))
 }

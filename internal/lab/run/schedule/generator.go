@@ -37,7 +37,7 @@ func drawChoice[Value any](random *rand.Rand, choices []choice[Value]) Value {
 func (r *run) drawProcedure() procedure {
 	steps := drawChoice(r.random, []choice[func() procedure]{
 		{3, r.planChanges}, {2, r.planPolicyRollout}, {2, r.planTenantRemoval}, {1, r.planMigration}, {1, r.planTokenRotation},
-		{2, r.planAddressHandover},
+		{r.getLevel4Weight(2), r.planAddressHandover},
 		{3, r.planHostRetirement}, {2, r.planMachineReplacement}, {1, r.planReinstallation}, {1, r.planHostAddition}, {1, r.planClone},
 		{2, r.planMembershipChange}, {2, r.planRestore},
 		{2, r.planTransientFault}, {2, r.planReplicaDamage}, {3, r.planSwitchDamage}, {4, r.planOutage},

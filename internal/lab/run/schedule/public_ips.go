@@ -31,18 +31,25 @@ func (r *run) setGateway(hostName string, isGateway bool) error {
 	return err
 }
 
-func (r *run) changeGateway() {
+func (r *run) changeGateway() { _ = r.setGateway(r.pickHostName(""), r.drawChance(0.6)) }
+
+// getLevel4Weight returns weight, or 0 if the programs lack feature level 4.
+func (r *run) getLevel4Weight(weight int) int {
 	if r.config.hasLevel4() {
-		_ = r.setGateway(r.pickHostName(""), r.drawChance(0.6))
+		return weight
 	}
+	return 0
 }
 
 // createPublicIP attaches a new or a released address to a port, and adds a flow from the outside.
 func (r *run) createPublicIP() {
+	if !r.config.hasLevel4() {
+		return
+	}
 	port := pickItem(r.random, filterItems(r.policy.listActive(client.OperationPortDelete, nil), func(port *oracle.Resource) bool {
 		return len(r.policy.listActive(client.OperationPublicIPDelete, port)) == 0
 	}))
-	if port == nil || !r.config.hasLevel4() {
+	if port == nil {
 		return
 	}
 	r.policy.publicIPCount++
