@@ -71,3 +71,19 @@ Steal changes more between two runs than any of the following options does. So o
 
 The four combinations that ran in the last quarter of each second had a p99 of about 10 ms instead of 4.5. That quarter presumably held
 the lab's metrics scrape: a trace showed one gauge holding the state's lock for 3 to 6 ms. It now reads only the disconnected hosts.
+
+## 30,000 commits a second
+
+With the region's state and no switches, three replicas committed 21,700 and 24,100 changes/s, at 107 to 119 µs of CPU time each. At 3b711f71 they committed 30,500, at 83 µs, in one run on 32 quiet cores.
+The changes were those of [the collector's entry](garbage-collection.md#changes), and two more. Each figure is a share of the applier's profile before the change.
+
+| Change | Share |
+| --- | --- |
+| Spans are not copied for increments | 3% |
+| The compiler takes a written port from the change, and does not decode it again | 4% |
+| The check of hosts' table sizes needs no map | 1% |
+
+Those shares do not add up to the gain. The rest is presumably smaller structs and fewer collections, or the difference between two VMs.
+
+The margin is thin. The lock is held for about 32 µs per change, of which a sixth is the estimate of incoming batches. The profile is flat, and looks like about 150 cache misses in series.
+Prefetching a batch's tenants and pages would repeat the lookups of every operation, and help only at saturation. It was not built.

@@ -45,6 +45,27 @@ Other work overloaded the machine, so only bytes and objects are exact.
 A heap above 768 MiB now grows by 1 GiB between collections. Doubling cannot fit 1.5 GiB into 3 GiB of RSS. The rule that follows the smallest recent heap also cut the headroom to 50% whenever
 the heap grew for good, which is just when switches reconnect.
 
+## Results
+
+Commit 3b711f71 on 32 cores, one run each. It also has the event loops, and other changes. The steal makes the latencies of `region` upper estimates, and the two runs incomparable.
+
+| Run | Steal, % | Changes during a collection | Their p50 / p99, ms | The others' | Peak RSS, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `region` at eafd8439, 5 minutes | 0.0 | 18% | 191 / 538 | 14 / 250 | 3,881 |
+| `region+50s`, 1 GiB of headroom (kept) | 10.7 | 28% | 60 / 555 | 38 / 475 | 3,085 |
+| The same with `GOGC=100` | 7.0 | 20% | 41 / 348 | 26 / 304 | 3,669 |
+| `reference`, scale 10, 5,000 changes/s, 30 s | 0.6 | 16% | 9.0 / 26 | 6.3 / 17 | 2,471 |
+
+The run with `GOGC=100` **failed:** one switch took 5.8 s to catch up, for an unknown reason. One of its collections took 0.9 s and 2.4 s of CPU time, of which assists were 18 ms.
+
+## What stands in the way
+
+**3 GiB is missed under `region`,** by 13 MiB after 50 s, and by more later. A replica has 1.6 GiB live, and the runtime adds about 0.4 GiB to the heap's goal. The update logs grow by 105 bytes
+for each change until they hold about 0.4 GiB, by arithmetic. The limit is about 0.8 GiB: 160 MB of records, 170 of entries, 150 of indexes, and 20 kB for each of 17,000 connections.
+
+Less headroom would meet the target, but put over a third of the changes into a collection. A replica allocates 100 MB/s under `region`, and that profile is flat:
+after the copies of pages, at 6%, no function has more than 3%.
+
 ## Not built
 
 | Option | Why not |

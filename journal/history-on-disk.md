@@ -40,7 +40,8 @@ The applier, in a CPU profile of `benchmarks/state` at its highest rate:
 | Evicting, in batches of 16 MiB, with the markers read in advance (chosen) | 57 | 2.5 | 3.5 s |
 
 A change takes 284 bytes before compression and 145 on disk. An hour at 5,000 changes/s is therefore 5.1 GB of the 8 GiB limit, and 2.6 GB of disk.
-No run lasted that hour. The store costs more CPU time than the archive did, 0.1 to 0.17 of a core at that rate, but none of it on the applier.
+`TestRetentionAtTheRegionsRate` with `-change-rate 5000` ran 70 minutes of rule changes in virtual time: the store ended with 5,228 MiB before compression and about 2.7 GB of files,
+and returned each sampled version of the last hour. The store costs more CPU time than the archive did, 0.1 to 0.17 of a core at that rate, but none of it on the applier.
 
 ## Wrong guesses
 

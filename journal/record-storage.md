@@ -110,7 +110,7 @@ Omitting it would gain another 4 to 12%, but `Batch.MaxCost` counts only the wor
 
 ## What stands in the way
 
-[Performance](../docs/performance.md#restart-and-snapshots) has the figures without switches.
+This list is of 2c91a6a9. [A later entry](garbage-collection.md) continues it, and [Performance](../docs/performance.md#restart-and-snapshots) has the current figures.
 
 - **30,000 commits/s is missed, at 22,000 to 24,000.** The leader's state lock is held 90% of the time: 74% by the applier, and 15% by the estimates of incoming batches.
   Single runs on tmpfs reached 26,000 and 28,000. The applier's profile is flat: 40% operations, 28% spans, history and hashes, 10% old and new values, 8% entries.

@@ -45,6 +45,6 @@ All pages halved, and the machine had less other load in the second run: **these
 
 ## What remains
 
-- The lists of tenants and tokens build a page of 20,000 items under the state's read lock, which delays a change by up to 28 ms.
+- The lists of tenants and tokens build a page of 20,000 items under the state's read lock. That delayed a change by up to 28 ms, and now runs on all processors.
 - Every open watch polls each 50 ms. A tenant's idle watch no longer scans other tenants' versions, but 100,000 open watches were not measured.
 - A restore report now lists the hosts outside the lock. It was not timed at this size.

@@ -75,7 +75,7 @@ The machine had 15.4 cores in user mode, 10.3 in the kernel and 6.3 idle, while 
 
 - **The median of small spans fell by a third, and the p99 did not move.** The replicas need as much CPU time as before. 94% of the slowest 1% spent most of their time in distribution.
 - **Collections still set the tail,** although the state has a quarter of the objects. 18% of the changes overlapped one, and took 191 / 538 ms against 14 / 250. What a replica marks with 10,000 streams was not profiled.
-- **Disk writes rose from about 100 to 444 MiB/s,** and the disk was 62% busy. That is 30 kB for each change and replica. The history's compactions and the end mark's copy of each record are new, and were not measured apart.
+- **Disk writes rose from about 100 to 444 MiB/s,** and the disk was 62% busy. That is 30 kB for each change and replica. The history's compactions and the end mark's copy of each record are new, and were not measured apart. Neither was [the cause](log-end-mark.md#444-mibs-of-writes-that-the-disk-never-saw).
 
 ## Smaller sizes
 

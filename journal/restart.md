@@ -116,3 +116,24 @@ applied as writes. It was not built.
 
 In a restart of three replicas on 32 cores, with 101 increments, the load began after 0.2 s and took 2.6 s. The replica was current 0.2 s later. A join took 2.0 s to fetch the
 snapshot, 2.4 s to load it, and 1.2 s to catch up. Hosts, tenants and networks still load on one goroutine, for about 0.5 s.
+
+## Less garbage
+
+In a cold start of 30,000 hosts, three replicas spent 32 s of CPU time loading and 26 compiling, and the machine had none to spare. One process with `GOMAXPROCS=8` loaded
+the region with 60 increments. The machine was overloaded, so CPU times vary by 30%.
+
+| Step, cumulatively | Allocated in the load; in compiling, MiB | CPU time, s |
+| --- | --- | --- |
+| Before | 2,893; 1,590 | 12.8; 8.9 |
+| [Smaller nodes](garbage-collection.md), one record for all of a network's entries, and presized lists | 2,620; 767 | 9.7; 5.7 |
+
+Then the serial part was shortened: tenants and networks are decoded in parallel, which was about 40% of their 0.5 s, and the first load no longer formats 100,000 tenants to reset their
+accounts. Those two were not measured apart. On 32 quiet cores a restart of three replicas then took 2.6 s, and a join 6.3 s.
+
+A third of a load is `packed.Map.Set`, ten million times. Page faults take 1 to 4 s, depending on whether the VM's host has backed the memory.
+
+| Not built | Estimate |
+| --- | --- |
+| Decoding without copying strings | 0.6 s of CPU time, for 5,000 more generated lines, and an index that kept one string would pin a buffer of 4 MiB. |
+| Compiling in the load's own pass | 2 s less in all, but 2 s more before the first write. |
+| All processors during the load, instead of 8 | 0.5 s of wall time on 16. Lowering `GOMAXPROCS` again waits for a collection in progress. |
