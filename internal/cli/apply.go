@@ -191,7 +191,6 @@ func (i *invocation) finishApply(input *policyInput, plan *policyfile.Plan, resu
 	committedVersion := result.Version
 	result.Version = cmp.Or(result.Version, plan.LatestVersion)
 	if wait := i.getWaitDuration(); wait > 0 {
-		deadline := time.Now().Add(wait)
 		result.Enforcement, err = i.waitForTenants(input.set.Policies, committedVersion, wait)
 		if err == nil && result.Enforcement.Enforced {
 			err = i.checkTenantIDs(plan.TenantIDs, result.Enforcement)
@@ -199,7 +198,7 @@ func (i *invocation) finishApply(input *policyInput, plan *policyfile.Plan, resu
 		if err != nil {
 			return fmt.Errorf("version %d is committed, but its wait ended: %w", result.Version, err)
 		}
-		if err := i.waitForDevices(plan.Operations, result, deadline); err != nil {
+		if err := i.waitForDevices(plan.Operations, result); err != nil {
 			return err
 		}
 	}

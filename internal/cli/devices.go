@@ -31,14 +31,14 @@ func listNewHosts(operations []client.Operation) map[string]bool {
 
 // waitForDevices completes the wait for an enforced version. A switch acknowledges before it creates the TAP
 // devices of new ports, so that a revocation never waits for those of another tenant.
-func (i *invocation) waitForDevices(operations []client.Operation, result client.TransactionResult, deadline time.Time) error {
+func (i *invocation) waitForDevices(operations []client.Operation, result client.TransactionResult) error {
 	if result.Enforcement == nil || !result.Enforcement.Enforced {
 		return nil
 	}
 	var group errgroup.Group
 	group.SetLimit(maxDeviceQueryCount)
 	for host := range listNewHosts(operations) {
-		group.Go(func() error { return i.waitForHostDevices(host, result.Version, deadline) })
+		group.Go(func() error { return i.waitForHostDevices(host, result.Version) })
 	}
 	err := group.Wait()
 	if err != nil {
@@ -47,7 +47,9 @@ func (i *invocation) waitForDevices(operations []client.Operation, result client
 	return err
 }
 
-func (i *invocation) waitForHostDevices(host string, version uint64, deadline time.Time) error {
+// waitForHostDevices applies the timeout to each device, because a host needs seconds for a thousand.
+func (i *invocation) waitForHostDevices(host string, version uint64) error {
+	deadline, openedCount := time.Now().Add(i.getWaitDuration()), uint64(0)
 	for interval := minDevicePollInterval; ; interval = min(2*interval, maxDevicePollInterval) {
 		counters, err := i.client.GetHostCounters(i.ctx, host)
 		switch {
@@ -55,8 +57,10 @@ func (i *invocation) waitForHostDevices(host string, version uint64, deadline ti
 			return i.ctx.Err()
 		case counters.PendingDeviceVersion == 0 || counters.PendingDeviceVersion > version:
 			return nil
+		case counters.Counters["opened_devices"] != openedCount:
+			deadline, openedCount = time.Now().Add(i.getWaitDuration()), counters.Counters["opened_devices"]
 		case time.Now().After(deadline):
-			return exitError{fmt.Errorf("version %d is enforced, but host %q is still creating TAP devices", version, host), exitCodePending}
+			return exitError{fmt.Errorf("version %d is enforced, but host %q makes no progress with its TAP devices", version, host), exitCodePending}
 		}
 		time.Sleep(interval)
 	}

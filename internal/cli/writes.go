@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -91,12 +90,11 @@ func (i *invocation) commitOperation(operation client.Operation, options client.
 
 func (i *invocation) commitOperations(operations []client.Operation, options client.CommitOptions) (client.TransactionResult, error) {
 	options.Wait = i.getWaitDuration()
-	deadline := time.Now().Add(options.Wait)
 	result, err := i.client.CommitWithOptions(i.ctx, operations, options)
 	if err != nil {
 		return result, err
 	}
-	return result, i.waitForDevices(operations, result, deadline)
+	return result, i.waitForDevices(operations, result)
 }
 
 func (i *invocation) recordTransaction(result client.TransactionResult) {

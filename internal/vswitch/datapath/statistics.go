@@ -126,6 +126,7 @@ func (d *Datapath) GetStatistics() Statistics {
 	totals[flowLogRecords], totals[unloggedPackets] = logged.RecordCount, logged.LostPacketCount
 	if d.taps != nil && d.publisher.hasTable() {
 		statistics.PendingDeviceVersion = d.taps.GetPendingVersion()
+		statistics.Counters["opened_devices"] = d.taps.CountOpenedDevices()
 	}
 	d.services.AddCounters(statistics.Counters)
 	d.addTrackingStatistics(&statistics, &totals)

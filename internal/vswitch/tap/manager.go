@@ -100,8 +100,9 @@ type Manager struct {
 	deletionSlots chan struct{}
 
 	// hasAdopted is closed once the first table has been reconciled. From then on, lastErr has the result of the last reconciliation.
-	hasAdopted chan struct{}
-	lastErr    atomic.Pointer[error]
+	hasAdopted        chan struct{}
+	lastErr           atomic.Pointer[error]
+	openedDeviceCount atomic.Uint64
 	// reconciledTable is the last table for each of whose ports reconcilePort has run.
 	reconciledTable atomic.Pointer[flowtable.Table]
 }
@@ -166,6 +167,9 @@ func (m *Manager) GetPendingVersion() uint64 {
 		return reconciled.Version() + 1
 	}
 }
+
+// CountOpenedDevices returns the number of devices that the manager has created or configured anew. It is safe for concurrent use.
+func (m *Manager) CountOpenedDevices() uint64 { return m.openedDeviceCount.Load() }
 
 // RequestUpdate requests a reconciliation. It is safe for concurrent use.
 func (m *Manager) RequestUpdate() { daemon.SendSignal(m.changed) }
@@ -320,6 +324,7 @@ func (m *Manager) openDevice(portID uint64) error {
 	device, err := m.opener.openDevice(getDeviceName(portID), m.table.HostID(), m.deviceMTU)
 	if err == nil {
 		m.retainDevice(portID, device)
+		m.openedDeviceCount.Add(1)
 	}
 	return err
 }
