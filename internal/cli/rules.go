@@ -33,13 +33,19 @@ var ruleKind = resourceKind[namedRule]{
 		{"NETWORK", func(rule namedRule) any { return rule.Network }},
 		{"DIRECTION", func(rule namedRule) any { return rule.Direction }},
 		{"PRIORITY", func(rule namedRule) any { return rule.Priority }},
-		{"ACTION", func(rule namedRule) any { return rule.Action }},
+		{"ACTION", formatRuleAction},
 		{"TARGET_GROUP", func(rule namedRule) any { return rule.TargetGroup }},
 		{"REMOTE", func(rule namedRule) any { return listRemoteMatches(rule) }},
 		{"PROTOCOL", func(rule namedRule) any { return rule.Protocol }},
 		{"PORTS", func(rule namedRule) any { return formatPortRange(rule.Rule) }},
-		{"LOG", func(rule namedRule) any { return omitZero(rule.Log) }},
 	}),
+}
+
+func formatRuleAction(rule namedRule) any {
+	if rule.Log {
+		return rule.Action + ",log"
+	}
+	return rule.Action
 }
 
 func listRemoteMatches(rule namedRule) (matches []string) {
