@@ -87,3 +87,26 @@ At 2,000 real switches and 1,500 changes/s on a quiet VM, three runs had 14 faul
 so later faults found up to all switches on one replica: about 1,500 moved per fault instead of 667. Detection takes 250 to 290 ms, and a replica spends 135 µs on a resync.
 The rest is presumably the switches' own CPU time on the one machine.
 The imbalance was real, but that cause was a wrong guess: see [repeated faults](placement.md#repeated-faults).
+
+## With 30,000 hosts
+
+`region-replica-faults+130s` at scale 1 and commit e99efaef had 1.9% steal, and nine faults 14 s apart. The slowest change after each took, in s:
+
+| Fault | Follower, leader, follower |
+| --- | --- |
+| Paused | 2.3, 2.4, 3.6 |
+| Killed | 1.2, 3.0, 1.1 |
+| Cut off | 4.4, 4.0, 1.9 |
+
+A killed follower shows that moving 10,000 switches takes about 1 s. A silent one adds the detection, and a wide change can be 0.5 s old when the fault begins.
+A handshake cost 0.95 ms on the replica and 0.92 ms on the switch, and a resync 0.25 ms on the replica. Each fault caused 21,000 handshakes.
+
+| Cause | Change |
+| --- | --- |
+| With 20,000 descriptors, at most 70% of the switches have a standby. The others waited 1.3 s, and then needed a handshake. | Such a switch makes one early attempt after 650 ms without a message. The other replica admits it only if it would report a stall, and refuses it before any cryptography. |
+| The report of a stall waited 750 ms. | It waits at most 450 ms. A stall of 550 ms now moves a replica's switches, where 850 ms were needed. |
+| The survivors kept sending wide deltas, which delayed the handshakes on the shared CPUs. | A stall that will move 2,000 switches to each survivor counts as a storm from its start. |
+| Each returning switch needed two handshakes, and the returns outlasted the gap to the next fault. | It keeps its former stream as the standby. Returns run twice as fast while deliveries are timely. |
+| For 2 s, a switch that had moved still got stall reports for its former replica. One moved again, after 100 ms without an answer. | A host with a stream on a replica that reports is not listed. |
+
+Rejected: heartbeats every 150 ms for switches without a standby, which is steady traffic for a third of all hosts. And a stall report by UDP, which needs a path from the replicas to the hosts.

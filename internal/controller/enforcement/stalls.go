@@ -76,7 +76,7 @@ func (t *Tracker) ListLoads(now time.Time) map[string]Load {
 	return loads
 }
 
-// ListStalledHosts returns the hosts that may have to leave another replica at now. These are all hosts of a silent replica,
+// ListStalledHosts returns the hosts that may have to leave another replica at now. These are the hosts that only a silent replica has,
 // and the overdue hosts of one that reports no acknowledgments. An overloaded replica still reports some.
 func (t *Tracker) ListStalledHosts(now time.Time) (hostIDs []uint64) {
 	hostIDs, suspectIDs := t.listSilentHosts(now)
@@ -99,7 +99,7 @@ func (t *Tracker) ListUnreportedHosts(now time.Time, listCandidates func() []uin
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, table := range t.iterateActiveTables() {
-		hostIDs = slices.DeleteFunc(hostIDs, func(hostID uint64) bool { return table.byHostID[hostID].GetState() == StreamState_APPLYING })
+		hostIDs = table.deleteApplyingHosts(hostIDs)
 	}
 	return hostIDs
 }
@@ -120,20 +120,32 @@ func (t *Tracker) GetOverdueDuration(now time.Time) (duration time.Duration) {
 func (t *Tracker) listSilentHosts(now time.Time) (withoutReports, withoutAcknowledgments []uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	var reporting []*streamTable
 	for name, table := range t.iterateActiveTables() {
-		silence, idleDuration := table.getSilence(now)
-		isSilent, list := silence > stallTimeout, &withoutAcknowledgments
-		if name == LocalReplica || !isSilent && idleDuration <= stallTimeout {
+		switch silence, idleDuration := table.getSilence(now); {
+		case name != LocalReplica && silence > stallTimeout:
+			withoutReports = table.appendApplyingHosts(withoutReports)
 			continue
+		case name != LocalReplica && idleDuration > stallTimeout:
+			withoutAcknowledgments = table.appendApplyingHosts(withoutAcknowledgments)
 		}
-		if isSilent {
-			list = &withoutReports
-		}
-		for hostID, stream := range table.byHostID {
-			if stream.State == StreamState_APPLYING {
-				*list = append(*list, hostID)
-			}
-		}
+		reporting = append(reporting, table)
+	}
+	for _, table := range reporting { // A silent replica cannot report that its hosts have moved.
+		withoutReports = table.deleteApplyingHosts(withoutReports)
 	}
 	return withoutReports, withoutAcknowledgments
+}
+
+func (table *streamTable) appendApplyingHosts(hostIDs []uint64) []uint64 {
+	for hostID, stream := range table.byHostID {
+		if stream.State == StreamState_APPLYING {
+			hostIDs = append(hostIDs, hostID)
+		}
+	}
+	return hostIDs
+}
+
+func (table *streamTable) deleteApplyingHosts(hostIDs []uint64) []uint64 {
+	return slices.DeleteFunc(hostIDs, func(hostID uint64) bool { return table.byHostID[hostID].GetState() == StreamState_APPLYING })
 }

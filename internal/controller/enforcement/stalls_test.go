@@ -22,6 +22,9 @@ func TestAllHostsOfASilentReplicaAreStalled(t *testing.T) {
 		require.ElementsMatch(t, []uint64{1, 2}, b.ListStalledHosts(time.Now()))
 		require.NotContains(t, b.ListLoads(time.Now()), "a")
 		require.Empty(t, b.ListStalledHosts(partitionTime))
+
+		connectHosts(b, 1)
+		require.Equal(t, []uint64{2}, b.ListStalledHosts(time.Now()), "host 1 has moved")
 	})
 }
 

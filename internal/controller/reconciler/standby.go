@@ -126,10 +126,13 @@ func (r *Reconciler) reportStalledStreams() {
 	contactTime := r.config.Source.GetQuorumContactTime()
 	r.peerOverdueDuration.Store(int64(r.config.Tracker.GetOverdueDuration(contactTime)))
 	if r.hasLagged() {
+		r.storm.recordStalledHosts(0, 1)
 		return
 	}
 	contactTime = contactTime.Add(-r.getStallDelay())
-	hostIDs := append(r.config.Tracker.ListStalledHosts(contactTime), r.config.Tracker.ListUnreportedHosts(contactTime, r.listStandbyHosts)...)
+	hostIDs := r.config.Tracker.ListStalledHosts(contactTime)
+	r.storm.recordStalledHosts(len(hostIDs), len(r.config.Tracker.ListLoads(contactTime)))
+	hostIDs = append(hostIDs, r.config.Tracker.ListUnreportedHosts(contactTime, r.listStandbyHosts)...)
 	var standbys []*session
 	now := time.Now()
 	r.mutex.Lock()

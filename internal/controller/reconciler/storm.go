@@ -18,13 +18,17 @@ const (
 	helloTimeConstant  = 500 * time.Millisecond
 	// stormDeferral lets most deltas replace a heartbeat that would be sent anyway.
 	stormDeferral = heartbeatInterval
+	// The stall of a replica begins a storm if each other one gets about minFailoverCount switches. Their own work precedes their
+	// arrival, and wide changes wait for them anyway.
+	minFailoverCount = 2000
 )
 
 // A stormDetector counts the Hellos of one replica.
 type stormDetector struct {
 	newHelloCount, unansweredHelloCount atomic.Int64
-	// Only evaluateTick uses recentHelloCount.
+	// Only the maintenance goroutine uses these two.
 	recentHelloCount float64
+	isFailingOver    bool
 }
 
 // recordHello returns the function to call once the Hello is answered.
@@ -38,8 +42,13 @@ func (d *stormDetector) recordHello() (recordAnswer func()) {
 func (d *stormDetector) evaluateTick(pendingHandshakeCount int) (isStorm bool) {
 	d.recentHelloCount = d.recentHelloCount*math.Exp(-tickInterval.Seconds()/helloTimeConstant.Seconds()) + float64(d.newHelloCount.Swap(0))
 	unansweredCount := int(d.unansweredHelloCount.Load())
-	return unansweredCount >= minStormWaitingCount ||
+	return d.isFailingOver || unansweredCount >= minStormWaitingCount ||
 		d.recentHelloCount >= minStormHelloCount && unansweredCount+pendingHandshakeCount >= minStormWaitingCount
+}
+
+// recordStalledHosts takes the number of switches that have yet to leave a stalled replica, and that of the other replicas.
+func (d *stormDetector) recordStalledHosts(hostCount, survivorCount int) {
+	d.isFailingOver = hostCount >= survivorCount*minFailoverCount || d.isFailingOver && hostCount >= minStormWaitingCount
 }
 
 func (r *Reconciler) updateStorm() {

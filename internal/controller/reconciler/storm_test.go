@@ -48,3 +48,14 @@ func TestStormCoalescesWideChangesAndDelaysNoQuietOne(t *testing.T) {
 		require.Less(t, m.now.Sub(lastSendTimes[s]), stormDeferral+5*changeInterval)
 	}
 }
+
+func TestLargeFailoverIsAStormUntilFewSwitchesRemain(t *testing.T) {
+	var detector stormDetector
+	for index, step := range []struct {
+		hostCount, survivorCount int
+		expected                 bool
+	}{{3300, 11, false}, {10_000, 2, true}, {minStormWaitingCount, 2, true}, {minStormWaitingCount - 1, 2, false}, {1000, 2, false}} {
+		detector.recordStalledHosts(step.hostCount, step.survivorCount)
+		require.Equal(t, step.expected, detector.evaluateTick(0), "index=%d", index)
+	}
+}
