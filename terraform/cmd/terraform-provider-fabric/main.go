@@ -2,14 +2,13 @@
 package main
 
 import (
-	"context"
 	"log"
 	"os"
 
-	"github.com/hashicorp/terraform-plugin-framework/provider"
-	"github.com/hashicorp/terraform-plugin-framework/providerserver"
+	"github.com/hashicorp/terraform-plugin-go/tfprotov6"
+	"github.com/hashicorp/terraform-plugin-go/tfprotov6/tf6server"
 
-	fabricprovider "norvale.example/fabric/terraform/internal/provider"
+	"norvale.example/fabric/terraform/internal/provider"
 )
 
 // version is set by the Makefile.
@@ -20,8 +19,8 @@ func main() {
 	if os.Getenv("TF_LOG")+os.Getenv("TF_LOG_PROVIDER")+os.Getenv("TF_LOG_SDK") == "" {
 		os.Setenv("TF_LOG_SDK", "warn")
 	}
-	newProvider := func() provider.Provider { return fabricprovider.New(version) }
-	if err := providerserver.Serve(context.Background(), newProvider, providerserver.ServeOpts{Address: "norvale.example/norvale/fabric"}); err != nil {
+	newServer := func() tfprotov6.ProviderServer { return provider.NewServer(version) }
+	if err := tf6server.Serve("norvale.example/norvale/fabric", newServer); err != nil {
 		log.Fatal(err)
 	}
 }

@@ -11,8 +11,8 @@ import (
 // A dataSource reads one resource by its name.
 type dataSource[Model any] struct{ handler *handler[Model] }
 
-func (d dataSource[Model]) Metadata(_ context.Context, request datasource.MetadataRequest, response *datasource.MetadataResponse) {
-	response.TypeName = request.ProviderTypeName + "_" + d.handler.name
+func (d dataSource[Model]) Metadata(_ context.Context, _ datasource.MetadataRequest, response *datasource.MetadataResponse) {
+	response.TypeName = d.handler.getTypeName()
 }
 
 func (d dataSource[Model]) Schema(_ context.Context, _ datasource.SchemaRequest, response *datasource.SchemaResponse) {

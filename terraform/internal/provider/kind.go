@@ -41,6 +41,7 @@ type anyKind interface {
 	newResource() resource.Resource
 	newDataSource() datasource.DataSource
 	hasName() bool
+	describe() (typeName string, root *attribute.Attribute)
 }
 
 var kinds = []anyKind{networkKind, rulesKind, portKind, peeringKind, virtualIPKind, routeKind, publicIPKind}
@@ -52,11 +53,18 @@ func (k *kind[Model]) newResource() resource.Resource { return k.newHandler() }
 func (k *kind[Model]) newDataSource() datasource.DataSource { return dataSource[Model]{k.newHandler()} }
 
 func (k *kind[Model]) newHandler() *handler[Model] {
-	root := attribute.Describe(reflect.TypeFor[Model](), k.rules)
+	_, root := k.describe()
+	return &handler[Model]{kind: k, root: root}
+}
+
+func (k *kind[Model]) getTypeName() string { return "fabric_" + k.name }
+
+func (k *kind[Model]) describe() (typeName string, root *attribute.Attribute) {
+	root = attribute.Describe(reflect.TypeFor[Model](), k.rules)
 	for _, child := range root.Children {
 		child.IsImmutable = child.IsImmutable || child.Name == "name"
 	}
-	return &handler[Model]{kind: k, root: root}
+	return k.getTypeName(), root
 }
 
 // readByName is the kind.read of a resource of the API.

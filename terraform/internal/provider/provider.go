@@ -26,9 +26,6 @@ const defaultTimeout = "30s"
 
 type fabricProvider struct{ version string }
 
-// New returns the provider.
-func New(version string) provider.Provider { return fabricProvider{version} }
-
 type settings struct {
 	URLs         []string `tfsdk:"urls"`
 	Token        *string  `tfsdk:"token"`

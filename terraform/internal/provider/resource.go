@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"github.com/hashicorp/terraform-plugin-framework/diag"
-	"github.com/hashicorp/terraform-plugin-framework/path"
 	"github.com/hashicorp/terraform-plugin-framework/resource"
 
 	"norvale.example/fabric/client"
@@ -24,15 +23,14 @@ type handler[Model any] struct {
 // The framework looks for these interfaces at run time.
 var _ interface {
 	resource.ResourceWithConfigure
-	resource.ResourceWithModifyPlan
 	resource.ResourceWithValidateConfig
 	resource.ResourceWithImportState
 } = (*handler[client.Port])(nil)
 
 const pendingSummary = "A change is committed but not enforced"
 
-func (h *handler[Model]) Metadata(_ context.Context, request resource.MetadataRequest, response *resource.MetadataResponse) {
-	response.TypeName = request.ProviderTypeName + "_" + h.name
+func (h *handler[Model]) Metadata(_ context.Context, _ resource.MetadataRequest, response *resource.MetadataResponse) {
+	response.TypeName = h.getTypeName()
 }
 
 func (h *handler[Model]) Schema(_ context.Context, _ resource.SchemaRequest, response *resource.SchemaResponse) {
@@ -45,32 +43,15 @@ func (h *handler[Model]) Configure(_ context.Context, request resource.Configure
 
 // ValidateConfig runs again during the apply, when every value is known.
 func (h *handler[Model]) ValidateConfig(_ context.Context, request resource.ValidateConfigRequest, response *resource.ValidateConfigResponse) {
-	if err := h.root.Validate("fabric_"+h.name, attribute.FromTerraform(request.Config.Raw)); err != nil {
+	if err := h.root.Validate(h.getTypeName(), attribute.FromTerraform(request.Config.Raw)); err != nil {
 		response.Diagnostics.AddError("Invalid value", err.Error())
-	}
-}
-
-func (h *handler[Model]) ModifyPlan(_ context.Context, request resource.ModifyPlanRequest, response *resource.ModifyPlanResponse) {
-	if request.Plan.Raw.IsNull() {
-		return
-	}
-	prior := attribute.FromTerraform(request.State.Raw)
-	planned := h.root.Plan(attribute.FromTerraform(request.Config.Raw), prior)
-	response.Plan.Raw = attribute.ToTerraform(request.Plan.Raw.Type(), planned)
-	if prior == nil {
-		return
-	}
-	for _, changed := range h.root.ListChanged(planned, prior) {
-		if changed.IsImmutable {
-			response.RequiresReplace.Append(path.Root(changed.Name))
-		}
 	}
 }
 
 // addError reports whether err is not nil.
 func (h *handler[Model]) addError(diagnostics *diag.Diagnostics, verb string, err error) bool {
 	if err != nil {
-		diagnostics.AddError(fmt.Sprintf("Cannot %s fabric_%s", verb, h.name), err.Error())
+		diagnostics.AddError(fmt.Sprintf("Cannot %s %s", verb, h.getTypeName()), err.Error())
 	}
 	return err != nil
 }
