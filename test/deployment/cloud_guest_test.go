@@ -37,6 +37,9 @@ func TestCloudGuestOnLibvirt(t *testing.T) {
 			virsh define /dev/stdin
 		virsh start web; `+readHostname+`; virsh destroy web`), "merged")
 	s.expectBinding("")
+	s.runScript("host-2", "virsh start web; virsh migrate --live --p2p web qemu+ssh://host-1/system")
+	s.expectBinding("host-1")
+	s.runScript("host-1", "virsh destroy web")
 	s.runScript("workstation", "fabricctl port grant web --hosts host-1")
 	require.Contains(t, s.runScript("host-2", "! virsh start web"), `not granted to host "host-2"`)
 }

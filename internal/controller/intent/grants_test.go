@@ -143,3 +143,14 @@ func TestDrainingHostAcceptsNoNewPort(t *testing.T) {
 	}
 	f.commit(`type: host_undrain, name: h2`, firstPort+"port_move, host: h2")
 }
+
+// A replica of the previous release would take a host for an unknown token, and reject the role.
+func TestHostsAndOrchestratorsNeedLevel4(t *testing.T) {
+	f := newFixtureAtLevel(t, Level3)
+	_, err := f.AuthenticateHost(f.FindHost("h1").ID)
+	requireCode(t, CodeStateConflict, err)
+	token := &apitypes.Token{Name: "portal", Role: apitypes.RoleOrchestrator, SecretHash: apitypes.HashTokenSecret("portal")}
+	command := &Command{Actor: SystemActor, Operations: []apitypes.Operation{{Type: apitypes.OperationTokenCreate, Token: token}}}
+	_, err = command.Encode(Level3)
+	require.Equal(t, "token.role", requireCode(t, CodeStateConflict, err).Field)
+}
