@@ -52,8 +52,8 @@ have a later value, below which new bytes would vanish. The boot id in each slot
 
 During a migration a gateway sends each packet to both hosts. If the port's current host counted it, two hosts with different versions would both do so. So the gateway marks its second copy.
 
-`TestUsageEqualsACaptureAcrossRestartsMigrationsAndAnOutage` compares 92 MB in three directions with a packet socket in the guest, across two kills of the switch, a migration,
-an outage of the controller and the port's deletion. In the run that I logged, all three totals were equal to the byte.
+`TestUsageEqualsACaptureAcrossRestartsMigrationsAndAnOutage` compares about 100 MB in three directions with a packet socket in the guest, across two kills of the switch, a restart from the checkpoint, a migration,
+an outage of the controller and the port's deletion. In the runs that I logged, all three totals were equal to the byte.
 
 ## Rule hits
 

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -93,6 +96,13 @@ func TestUsageEqualsACaptureAcrossRestartsMigrationsAndAnOutage(t *testing.T) {
 	sendTraffic()
 	restartSwitch(1)
 	sendTraffic()
+	// A reboot leaves only the checkpoint.
+	require.NoError(t, f.Switches[1].Signal(unix.SIGTERM))
+	require.NoError(t, f.Switches[1].Wait(t.Context()))
+	require.NoError(t, os.Remove(filepath.Join(f.Directory, f.Hosts[1].Name+"-connections.usage")))
+	require.NoError(t, f.StartSwitch(1))
+	g.requirePing("10.0.0.1")
+	sendTraffic()
 	require.NoError(t, f.RunController())
 	enforceOnPort(client.OperationMigrationBegin, f.Hosts[0].Name)
 	sendTraffic()
@@ -104,7 +114,7 @@ func TestUsageEqualsACaptureAcrossRestartsMigrationsAndAnOutage(t *testing.T) {
 	enforceOnPort(client.OperationPortDelete, "")
 
 	expected := captured.readTotal(f.server.IP)
-	require.Greater(t, expected.InternalSentBytes, uint64(28<<20))
+	require.Greater(t, expected.InternalSentBytes, uint64(32<<20))
 	var actual client.UsageBytes
 	defer func() { t.Logf("usage %+v, capture %+v", actual, expected) }()
 	testutil.WaitUntil(t, "the usage is within 0.1% of the capture", func() bool {
@@ -169,8 +179,13 @@ func TestStatusNamesEachCauseOfLostTraffic(t *testing.T) {
 	g := f.downloader
 	ping := func() { _, _ = g.Run("ping", "-c", "1", "-W", "0.1", f.server.IP) } // The status shows the result.
 	rule := &client.Rule{Name: "no-ping", Network: "main", Direction: client.DirectionIngress, Priority: 200, Action: client.ActionDeny, Protocol: client.ProtocolICMP}
+	rule.Log = true
 	f.enforceOperations(client.Operation{Type: client.OperationRulePut, Tenant: "red", Rule: rule})
 	require.Contains(t, f.waitForProblem(g, "ingress_denied", ping), `rule "no-ping" of network red/main`)
+	testutil.WaitUntil(t, "the sender's flow log has the rule", func() bool {
+		content, _ := os.ReadFile(filepath.Join(f.Directory, f.Hosts[1].Name+"-state", "flow-log.jsonl")) // It appears with its first record.
+		return strings.Contains(string(content), `"rule":"no-ping","direction":"ingress","action":"deny"`)
+	})
 	hits, err := f.Fabric.Client.GetRuleHits(t.Context(), "red", "main")
 	require.NoError(t, err)
 	require.Equal(t, []any{true, "no-ping", 98 * hits.Items[0].PacketCount}, []any{hits.Complete, hits.Items[0].Rule, hits.Items[0].ByteCount})

@@ -38,6 +38,7 @@ var dropExplanations = map[string]string{
 	"connection_limit":      "the port has reached its limit of concurrent connections",
 	"nat_ports_exhausted":   "the port's block of the shared address has no free port toward their destination",
 	"untranslatable":        "they belong to no connection that a public address can carry",
+	"service_limit":         "the guest exceeds the limit of the switch's DNS and metadata services",
 	"no_gateway":            "no gateway answers",
 	"invalid_reply":         "their TCP flags or sequence numbers do not fit their connection",
 	"exceeds_mtu":           "they exceed the path's MTU",
