@@ -53,7 +53,8 @@ have a later value, below which new bytes would vanish. The boot id in each slot
 During a migration a gateway sends each packet to both hosts. If the port's current host counted it, two hosts with different versions would both do so. So the gateway marks its second copy.
 
 `TestUsageEqualsACaptureAcrossRestartsMigrationsAndAnOutage` compares about 100 MB in three directions with a packet socket in the guest, across two kills of the switch, a restart from the checkpoint, a migration,
-an outage of the controller and the port's deletion. In the runs that I logged, all three totals were equal to the byte.
+an outage of the controller and the port's deletion. In three of four logged runs, all three totals were equal to the byte. In the fourth, one lacked 3,178 bytes, or 0.009%.
+That is about one echoed datagram, so a kill probably came between its delivery and the end of its batch.
 
 ## Rule hits
 
