@@ -22,3 +22,11 @@ Each figure is the slowest of five searches without a match, in one run on 16 CP
 | Variant | Search (ms) | Slowest concurrent change (ms) |
 | --- | --- | --- |
 | One goroutine | 739 | 1.9 |
+| Four shards, by the hash of the tenant's name (chosen) | 213 | 6.7 |
+
+Without a search, the slowest change took 9.6 and 4.4 ms. Three labels on each of 64,000 ports took their tenant's search from 27 ms to 37 and 53 ms.
+No run had labels on all ports, or changes at the region's rate.
+
+## What it costs
+
+A change of labels is a change of the port. So it affects the hosts of the port's network, although no entry contains a label.
