@@ -37,8 +37,8 @@ Other work overloaded the machine, so only bytes and objects are exact.
 | --- | --- |
 | A node of `packed.Map` has 16 bytes instead of 56. A tenant and a network have a dozen roots, most of them empty. | 95 MiB live, and half of a network's cache lines |
 | Spans log their changed intervals. An increment had copied each written span, which has up to 16,000 members. | 620 bytes per change, and nearly all of the 4 ms for which an increment held the state's lock |
-| Increments keep their buffers. A `sync.Pool` that is used once a second keeps one for each processor, and loses most between collections. | 1,000 bytes per change |
-| The history's batch, the list of pending changes and a batch's command are allocated once | 1,350 bytes per change |
+| Increments keep their buffers. A `sync.Pool` that is used once a second keeps one for each processor, and loses most between collections. | About 900 bytes per change |
+| The history's batch, the list of pending changes and a batch's command are allocated once | About 1,300 bytes per change |
 | The index of pending versions lists a host's networks by id, and its blocked scans in a linked list | 1.3 million pointers, and 30,000 maps |
 | All | 1,132 to 1,037 MiB live; 11.2 to 8.1 kB allocated per change; a collection takes 0.7 to 1.0 s of CPU time instead of 1.1 to 1.6 |
 
