@@ -2,12 +2,9 @@ package intent
 
 import (
 	"io"
-	"iter"
 	"slices"
 
-	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/history"
-	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -132,7 +129,7 @@ func (s *State) CaptureBackup(loadHistory func(destination, memory *history.Tail
 	if !s.HasLevel(Level4) || s.history.GetDiscardedVersion() == 0 || s.history.HasArchive() {
 		return s.Snapshot()
 	}
-	captured := collection.MapSlice(snapshotSections, func(section snapshotSection) iter.Seq[record.Message] { return section.capture(s) })
+	captured := s.captureSections()
 	memory := s.CaptureHistoryTail(0)
 	return &Snapshot{s.Version(), snapshotFormat2, func(writer io.Writer) error {
 		empty := newHistories(Level4)

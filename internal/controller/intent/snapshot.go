@@ -30,12 +30,18 @@ func (s *State) Snapshot() *Snapshot {
 	if !s.HasLevel(Level2) {
 		return &Snapshot{s.Version(), snapshotFormat1, s.captureFormat1()}
 	}
+	captured := s.captureSections()
+	return &Snapshot{s.Version(), snapshotFormat2, func(writer io.Writer) error { return encodeSections(writer, captured) }}
+}
+
+// captureSections returns a list that is parallel to snapshotSections.
+func (s *State) captureSections() []iter.Seq[record.Message] {
 	captured := make([]iter.Seq[record.Message], len(snapshotSections))
 	_ = collection.RunParallel(len(captured), func(index int) error { // The applier waits, and several sections visit every tenant or network.
 		captured[index] = snapshotSections[index].capture(s)
 		return nil
 	})
-	return &Snapshot{s.Version(), snapshotFormat2, func(writer io.Writer) error { return encodeSections(writer, captured) }}
+	return captured
 }
 
 // Version returns the version of the captured state.
