@@ -57,6 +57,9 @@ type host struct {
 // store lock and the tunnel address, so only one process of a machine acknowledges for a host.
 // No damaged file other than the table store keeps it from forwarding by that store.
 func Run(ctx context.Context, config Config) error {
+	if config.Datapath.EnableTAP {
+		go daemon.GrowDescriptorTable()
+	}
 	enrolled := readEnrollment(config.CredentialsDirectory)
 	owner, err := enrolled.resolveOwner(config.StateDirectory)
 	if err != nil {

@@ -108,7 +108,6 @@ func TakeHandedOverDescriptors(socketName string) (files []*os.File) {
 	if !isOwnUser(connection) || connection.SetDeadline(time.Now().Add(handoverTimeout)) != nil {
 		return nil
 	}
-	growDescriptorTable()
 	payload, rights := make([]byte, maxHandoverMessageSize), make([]byte, unix.CmsgSpace(4*maxMessageDescriptorCount))
 	for {
 		length, rightsLength, _, _, err := connection.ReadMsgUnix(payload, rights)
@@ -123,8 +122,9 @@ func TakeHandedOverDescriptors(socketName string) (files []*os.File) {
 	}
 }
 
-// growDescriptorTable saves time. In a process with threads, the kernel waits for an RCU grace period at each doubling of that table.
-func growDescriptorTable() {
+// GrowDescriptorTable saves time before thousands of descriptors are opened. In a process with threads, the kernel
+// waits for an RCU grace period at each doubling of that table.
+func GrowDescriptorTable() {
 	const descriptorCount = 4096
 	if fd, err := unix.FcntlInt(uintptr(syscall.Stderr), unix.F_DUPFD_CLOEXEC, descriptorCount-1); err == nil {
 		_ = unix.Close(fd)

@@ -64,8 +64,12 @@ func New(config Config) (*Datapath, error) {
 	d := &Datapath{config: config, hasTable: make(chan struct{}), storedFiles: make(map[string]*os.File)}
 	for _, file := range daemon.TakeStoredDescriptors() {
 		d.storedFiles[file.Name()] = file
-		defer file.Close()
 	}
+	defer func() {
+		for _, file := range d.storedFiles {
+			_ = file.Close() // It has nothing to flush.
+		}
+	}()
 	steps := []func() error{
 		d.openAccounting, d.createServices, d.openUnderlay, d.createOwnershipTracker, d.openSyntheticSocket, d.openConnections,
 		d.createWorkers, d.createTAPManager, d.initializeGuestMTU, d.createGatewayManager,

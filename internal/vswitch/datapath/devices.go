@@ -25,6 +25,7 @@ func (d *Datapath) createTAPManager() (err error) {
 	for _, current := range d.workers {
 		config.Pollers = append(config.Pollers, current.poller)
 	}
+	d.storedFiles = nil
 	d.taps, err = tap.NewManager(config)
 	return err
 }

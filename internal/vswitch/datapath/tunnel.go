@@ -27,6 +27,7 @@ func (d *Datapath) openUnderlay() (err error) {
 		MTU: config.UnderlayMTU, Devices: config.UnderlayDevices, ClusterTag: d.clusterTag, Logger: config.Logger,
 		OnValueChange: func(virtualIPID uint64) { d.ownership.HandleChange(virtualIPID) },
 	})
+	_ = d.storedFiles[underlay.DescriptorName].Close() // It is nil, closed or unused.
 	delete(d.storedFiles, underlay.DescriptorName)
 	return err
 }

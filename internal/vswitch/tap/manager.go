@@ -42,7 +42,7 @@ type Config struct {
 	HasStoredTable bool
 	// Reservation, if set, is added to the host filter and persisted.
 	Reservation *netio.PortReservation
-	// StoredFiles has the devices from systemd's descriptor store, by name.
+	// StoredFiles has the devices from systemd's descriptor store, by name. The Manager closes them.
 	StoredFiles map[string]*os.File
 	// HandoverCommand, if set, calls daemon.RunHandover.
 	HandoverCommand []string

@@ -3,7 +3,6 @@ package tap
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"os"
 	"slices"
@@ -43,8 +42,8 @@ type opener struct {
 	filter *netio.HostFilter
 	// inherited has the descriptors of the previous process that openDevice has not returned yet, by device name.
 	inherited map[string]*netio.TAP
-	// takeHandedOver waits for the descriptors of daemon.StartHandover, which arrive in the background. inheritHandedOver sets it to nil.
-	takeHandedOver func() map[string]*netio.TAP
+	// takeInherited returns the result of inheritDevices, which runs in the background. waitForInheritance sets it to nil.
+	takeInherited func() map[string]*netio.TAP
 	// initialLinks is from before the first table, until resumeDevices has used it.
 	initialLinks netio.Links
 }
@@ -57,16 +56,11 @@ func newOpener(config *Config) (*opener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("isolating the host from TAP ports needs CAP_NET_ADMIN and the nftables of Linux 5.12: %w", err)
 	}
-	o := &opener{config: config, filter: filter, inherited: inheritDevices(maps.Values(config.StoredFiles))}
-	for name := range config.StoredFiles {
-		if o.inherited[name] == nil {
-			o.releaseDevice(name)
-		}
-	}
-	o.takeHandedOver = sync.OnceValue(func() map[string]*netio.TAP {
-		return inheritDevices(slices.Values(daemon.TakeHandedOverDescriptors(config.getSwitchName())))
+	o := &opener{config: config, filter: filter, inherited: make(map[string]*netio.TAP)}
+	o.takeInherited = sync.OnceValue(func() map[string]*netio.TAP {
+		return inheritDevices(slices.AppendSeq(daemon.TakeHandedOverDescriptors(config.getSwitchName()), maps.Values(config.StoredFiles)))
 	})
-	go o.takeHandedOver()
+	go o.takeInherited()
 	o.initialLinks, err = netio.ListLinks()
 	if err := o.initialLinks.RestoreNames(); err != nil {
 		config.Logger.Error("cannot restore the name of a TAP device", "error", err)
@@ -83,7 +77,7 @@ func newOpener(config *Config) (*opener, error) {
 
 // close leaves the descriptors in systemd's store.
 func (o *opener) close() error {
-	o.inheritHandedOver()
+	o.waitForInheritance()
 	errs := []error{o.filter.Close()}
 	for _, device := range o.inherited {
 		errs = append(errs, device.Close())
@@ -91,21 +85,26 @@ func (o *opener) close() error {
 	return errors.Join(errs...)
 }
 
-// inheritHandedOver must precede each use of inherited.
-func (o *opener) inheritHandedOver() {
-	if o.takeHandedOver != nil {
-		maps.Copy(o.inherited, o.takeHandedOver())
-		o.takeHandedOver = nil
+// waitForInheritance must precede each use of inherited.
+func (o *opener) waitForInheritance() {
+	if o.takeInherited == nil {
+		return
 	}
+	for name, device := range o.takeInherited() {
+		if device != nil {
+			o.inherited[name] = device
+		} else if err := daemon.RemoveStoredDescriptor(name); err != nil {
+			o.config.Logger.Error("cannot release TAP device", "device", name, "error", err)
+		}
+	}
+	o.takeInherited = nil
 }
 
-// inheritDevices returns the devices among files that still exist, by name. It closes the files.
-func inheritDevices(files iter.Seq[*os.File]) map[string]*netio.TAP {
+// inheritDevices closes files, and returns their devices by name. One that no longer exists is nil.
+func inheritDevices(files []*os.File) map[string]*netio.TAP {
 	devices := make(map[string]*netio.TAP)
-	for file := range files {
-		if device, err := netio.InheritTAP(file); err == nil {
-			devices[file.Name()] = device
-		}
+	for _, file := range files {
+		devices[file.Name()], _ = netio.InheritTAP(file)
 	}
 	return devices
 }
@@ -154,7 +153,7 @@ func (o *opener) getAlias(hostID uint64) string {
 // device has another host id of the cluster, as after the machine was retired and enrolled again.
 func (o *opener) listOwnPorts(hostID uint64) (portIDs, orphanIDs []uint64, err error) {
 	links, err := netio.ListLinks()
-	o.inheritHandedOver()
+	o.waitForInheritance()
 	host := strconv.FormatUint(hostID, 10)
 	for name, alias := range links.ListTAPAliases() {
 		isOwn := alias == o.getAlias(hostID) || alias == format1AliasPrefix+host || o.inherited[name] != nil
@@ -168,7 +167,7 @@ func (o *opener) listOwnPorts(hostID uint64) (portIDs, orphanIDs []uint64, err e
 }
 
 func (o *opener) attachDevice(name string) (*netio.TAP, error) {
-	o.inheritHandedOver()
+	o.waitForInheritance()
 	if device := o.inherited[name]; device != nil {
 		delete(o.inherited, name)
 		return device, nil
