@@ -18,6 +18,7 @@ A restart interrupted forwarding for seconds on a host with many ports, and the 
   | Add the chains and sets | 230 | 170 | One transaction. Most of the rest is the kernel's comparison of each chain's name with each device's. |
 
   The kernel repeats the notification of each new device, for about 100 devices a second, and each repetition caused two listings. The switch now ignores those.
+  The gap is then 0.35 s. Under systemd it was 0.52 s, and 0.34 to 0.53 s once its stored devices were inherited in the background too, both on a busy machine.
 - **Rejected:** Forwarding before the chains exist. A device that is added on top meanwhile would pass frames to the host.
 - **Limit:** After a crash outside systemd, the kernel still detaches each device.
 - **Test:** `TestRestartResumesOwnDevicesBeforeItConfiguresThem`, `TestManyDevicesStayAttachedDuringRestartWithoutSystemd`.
