@@ -104,7 +104,6 @@ func (i *instance) Publish(table *flowtable.Table, report appliedreport.Report) 
 	for open := range i.sockets {
 		if open.replicaIndex == replicaIndex {
 			dialTime = max(dialTime, open.dialTime)
-			open.isSynchronized.Store(true)
 		}
 	}
 	h.resyncs = append(h.resyncs, resync{before: previous, after: table, Resync: history.Resync{

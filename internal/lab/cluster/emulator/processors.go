@@ -17,8 +17,8 @@ const (
 	maxStartTurnCount = 128
 )
 
-// A processorPool keeps one processor for the deltas of synchronized hosts. A real host has its own CPU, so its deltas never wait for
-// the handshakes and resyncs of a thousand others. Those compute only with a permit.
+// A processorPool keeps one processor for the deltas of connected hosts. A real host has its own CPU, so its deltas never wait for
+// the handshakes of a thousand others. Those compute only with a permit.
 type processorPool struct {
 	permits    chan struct{}
 	startTurns chan struct{}

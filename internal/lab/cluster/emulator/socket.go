@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,9 +25,9 @@ type socket struct {
 	// ctx ends when the socket is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// Until isSynchronized is set, the reader holds a permit from the end of each Read. releasePermit is then not nil.
-	isSynchronized atomic.Bool
-	releasePermit  func()
+	// Until hasExchangedKeys is set, the reader holds a permit from the end of each Read. releasePermit is then not nil.
+	hasExchangedKeys bool
+	releasePermit    func()
 	// blocked is what the kernel drops. The host's mutex guards it.
 	blocked partition.Direction
 }
@@ -47,6 +46,7 @@ func (s *socket) newTLSConfig() (*tls.Config, error) {
 	getCertificate := config.GetClientCertificate
 	config.Time = func() time.Time { return time.Now().Add(h.conditions.Load().ClockOffset) }
 	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		s.hasExchangedKeys = true
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.records.Handshakes = append(h.records.Handshakes, history.Handshake{
@@ -109,7 +109,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	}
 	if count > 0 {
 		i.byteCount.Add(uint64(count))
-		if !s.isSynchronized.Load() {
+		if !s.hasExchangedKeys {
 			s.releasePermit = i.host.service.processors.acquirePermit(s.ctx)
 		}
 	}
