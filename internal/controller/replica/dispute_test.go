@@ -5,7 +5,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,12 +19,20 @@ import (
 	"norvale.example/fabric/internal/controller/api"
 	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/controller/replica/agreement"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
+	"norvale.example/fabric/internal/controller/replica/usage"
 	"norvale.example/fabric/internal/testutil"
 )
 
 func startAPIServer(t *testing.T, opened *testReplica, config replica.Config) *httptest.Server {
+	usageService := usage.New(usage.Config{
+		Replica: opened.Replica, Surveyor: diagnostics.NewSurveyor(opened.Replica), Directory: filepath.Join(t.TempDir(), "usage"), Logger: config.Logger,
+	})
+	var running sync.WaitGroup
+	running.Go(func() { usageService.Run(t.Context()) })
+	t.Cleanup(running.Wait)
 	server := testutil.NewUnstartedServer(t, api.NewHandler(api.Config{
-		Replica: opened.Replica, Status: opened.Reader, Diagnostics: opened.Client, Restore: opened.Reporter,
+		Replica: opened.Replica, Status: opened.Reader, Diagnostics: opened.Client, Restore: opened.Reporter, Usage: usageService,
 		Registerer: prometheus.NewRegistry(), Logger: config.Logger,
 		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(),
 	}))
