@@ -69,6 +69,10 @@ func followCloudGuests(t *testing.T, packagePath, hypervisor string) *site {
 		"Define the domain":       func(string) { s.expectBinding("host-1") },
 		"Log in": func(output string) {
 			require.Regexp(t, `(?s)web-1\nhello from user data\n+10\.0\.0\.20 +bastion.*198\.51\.100\.80 +www\.example\.org`, output)
+			if hypervisor == "qemu" {
+				require.Contains(t, s.runScript("host-2", "$LOGIN cloud-init status --wait --long"), "DataSourceOpenStack")
+				require.NotContains(t, s.runScript("host-2", "$LOGIN cat /var/log/cloud-init.log"), "[WARNING]")
+			}
 			s.runScript("host-2", `$LOGIN 'while echo line; do sleep 0.1; done' >stream 2>stream.log &`)
 			s.waitForGuestStream()
 		},
