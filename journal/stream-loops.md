@@ -21,7 +21,7 @@ Each ran once. Times are in ms.
 
 - **It does not wait for wide bytes.** Its size was 62 bytes at p50 and 1 kB at p99, and 4% found another delta in flight.
 - **It waits for CPUs, and then for slots.** A round trip needs 0.1 ms of work. The rest is threads that wait to run: 16 in the emulators and 11 in the replicas.
-  40,000 narrow deltas a second fill 324 slots at a mean round trip of 8 ms, which each garbage collection reached. The wait for a slot then rose from 2 to 10 ms at p90.
+  40,000 narrow deltas a second fill 324 slots at a round trip of 8 ms. During a garbage collection a tenth took over 10 ms, and the wait for a slot rose from 2 to about 7 ms at p90.
 - **A collection stalls every reader at once.** `crypto/tls` allocates 24 bytes for each read, and a goroutine's first allocation in a cycle must mark 64 kB. 52% of the assists' time was in that read.
   So 10,000 goroutines did most of the marking before any of them could free a slot.
 
@@ -62,7 +62,7 @@ One run changed its windows every 3 s, with the loops. Each cell has two such ph
 A larger narrow window costs nothing. **The wide window trades one class against the other,** because the hosts share their CPUs: each wide delta in flight is ahead of a narrow one in an emulator.
 The narrow window now has a slot for every 12 streams, and the wide one for every 128, which is 10 here. Both stay as they were at 2,000 hosts.
 
-**A wrong guess** was that a delivery has a fixed cost. From phase 1 to phase 3, 50,000 more deltas a second took about 1.5 more cores in all, which is 30 µs each for both ends.
+**A wrong guess** was that a delivery has a fixed cost. From phase 1 to phase 3, 45,000 more deltas a second took about 1.6 more cores in all, which is 35 µs each for both ends.
 Most of the cost of a delta in a small window is waking a thread for it.
 
 ## Heartbeats in a backlog
