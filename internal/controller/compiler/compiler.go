@@ -24,7 +24,8 @@ type Compiler struct {
 	state    *intent.State
 	segments map[uint64]segment
 	// initialWorkerCount is the number of goroutines of startCompilation that still run.
-	initialWorkerCount atomic.Int32
+	initialWorkerCount   atomic.Int32
+	isCompilationStopped atomic.Bool
 	// backgroundTask owns segments while it runs.
 	backgroundTask sync.WaitGroup
 }

@@ -57,17 +57,20 @@ func (c *Compiler) startCompilation(segments []*initialSegment) {
 		go func() {
 			defer c.initialWorkerCount.Add(-1)
 			sortSegments()
-			for index := int(startedCount.Add(1)) - 1; index < len(segments); index = int(startedCount.Add(1)) - 1 {
+			for index := int(startedCount.Add(1)) - 1; index < len(segments) && !c.isCompilationStopped.Load(); index = int(startedCount.Add(1)) - 1 {
 				segments[index].compile()
 			}
 		}()
 	}
 }
 
+// StopCompilation leaves the remaining segments to their first users. It is for a state that is about to be replaced.
+func (c *Compiler) StopCompilation() { c.isCompilationStopped.Store(true) }
+
 // PlanCompilation returns a function that compiles what ListSegments would have to, or nil. That function needs no lock, so a host that
 // connects after a restart does not delay the applier.
 func (c *Compiler) PlanCompilation(hostID uint64) (compile func()) {
-	if c.initialWorkerCount.Load() == 0 {
+	if c.initialWorkerCount.Load() == 0 && !c.isCompilationStopped.Load() {
 		return nil
 	}
 	c.WaitForBackgroundTask()

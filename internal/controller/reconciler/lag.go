@@ -18,6 +18,8 @@ const (
 	maxStallDelay = 300 * time.Millisecond
 	// A replica reports its lag for a further lagMemoryFactor times that delay.
 	lagMemoryFactor = 8
+	// firstReportTimeout is the time in which the peers of a starting replica report their streams.
+	firstReportTimeout = time.Second
 )
 
 // getFailoverDelay weighs a stall against the cost of moving a replica's switches. All replicas have about equally many.
@@ -54,13 +56,33 @@ func (r *Reconciler) updateLag() {
 		r.leaderLossTime = time.Now()
 	}
 	switch {
-	case !hasLagged || r.isIsolated.Load():
+	case !hasLagged || r.isIsolated.Load() || r.startup.isStartingAlone(loads, r.config.Source.GetConfirmedTime()):
 		r.isClusterLagging.Store(false)
 	case isRelay:
 		r.isClusterLagging.Store(isRelayLagShared(loads, r.leaderLossTime))
 	default: // Without a leader, a voter's switches must ask the other replicas, which need their commit proofs.
 		r.isClusterLagging.Store(isLagSharedByAll(loads) && r.leaderLossTime.IsZero())
 	}
+}
+
+// A startupObserver tells the restart of one replica from that of all.
+type startupObserver struct {
+	firstContactTime time.Time
+	hadServingPeer   bool
+}
+
+// isStartingAlone reports whether the replica has never been current, and a peer had streams when it was first heard. Such peers lag
+// only for a moment, and would serve a switch seconds before this replica has loaded its state.
+func (o *startupObserver) isStartingAlone(peers map[string]enforcement.Load, confirmedTime time.Time) bool {
+	if o.firstContactTime.IsZero() && len(peers) > 0 {
+		o.firstContactTime = time.Now()
+	}
+	if time.Since(o.firstContactTime) < firstReportTimeout {
+		for _, load := range peers {
+			o.hadServingPeer = o.hadServingPeer || load.StreamCount > 0
+		}
+	}
+	return o.hadServingPeer && confirmedTime.IsZero()
 }
 
 func isLagSharedByAll(peers map[string]enforcement.Load) bool {

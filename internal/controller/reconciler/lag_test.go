@@ -3,6 +3,7 @@ package reconciler
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	metricstest "github.com/prometheus/client_golang/prometheus/testutil"
@@ -76,5 +77,20 @@ func TestSwitchesAreToldToStayOnlyWhileAllReplicasLagUnderALeader(t *testing.T) 
 			require.Less(t, time.Since(startTime), 2*heartbeatInterval)
 			setCause(true)
 		}
+	})
+}
+
+func TestReplicaThatRestartsAloneDoesNotShareTheLagOfItsPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		idlePeers, servingPeers := map[string]enforcement.Load{"peer": {}}, map[string]enforcement.Load{"peer": {StreamCount: 10_000}}
+		var alone, together startupObserver
+		require.False(t, alone.isStartingAlone(nil, time.Time{}))
+		time.Sleep(2 * firstReportTimeout)
+		require.True(t, alone.isStartingAlone(servingPeers, time.Time{}))
+		require.False(t, together.isStartingAlone(idlePeers, time.Time{}))
+		time.Sleep(firstReportTimeout)
+		require.True(t, alone.isStartingAlone(servingPeers, time.Time{}))
+		require.False(t, alone.isStartingAlone(servingPeers, time.Now()), "it has been current")
+		require.False(t, together.isStartingAlone(servingPeers, time.Time{}), "the peer has only loaded its state first")
 	})
 }

@@ -144,7 +144,9 @@ type Reconciler struct {
 	// leaderLossTime is zero unless the replica lags without a leader. Only updateLag uses it.
 	leaderLossTime time.Time
 
-	storm stormDetector
+	// Only updateLag uses startup.
+	startup startupObserver
+	storm   stormDetector
 	// isInStorm belongs to the maintenance goroutine.
 	isInStorm bool
 

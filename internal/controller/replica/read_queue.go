@@ -20,6 +20,8 @@ const (
 	// The applier has a backlog for backlogMemory after it has taken minBacklogCount transactions at once.
 	minBacklogCount = 400
 	backlogMemory   = 60 * time.Millisecond
+	// Only the backlog of a restart counts, for restartPeriod after the first confirmation. Later, a stall of 80 ms looks like one.
+	restartPeriod = 3 * time.Second
 	// During a backlog, the readers of targets take a turn only after maxBacklogWait.
 	maxBacklogWait      = 150 * time.Millisecond
 	backlogPollInterval = 10 * time.Millisecond
@@ -81,7 +83,9 @@ func (q *readQueues) waitForBacklog() {
 type targetLock struct{ replica *Replica }
 
 func (l targetLock) Lock() {
-	l.replica.reads.waitForBacklog()
+	if firstTime := l.replica.firstConfirmedTime.Load(); firstTime == nil || time.Since(*firstTime) < restartPeriod {
+		l.replica.reads.waitForBacklog()
+	}
 	l.replica.mutex.RLock()
 	l.replica.publisher.waitUntilPublished()
 }

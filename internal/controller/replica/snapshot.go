@@ -28,6 +28,7 @@ func (m stateMachine) CaptureIncrement() func(io.Writer) error {
 
 func (m stateMachine) LoadSnapshot(position consensus.Position, snapshot io.Reader, increments ...[]byte) (install func(), err error) {
 	defer daemon.ExtendHeapGoal()() // A heap that grows from nothing would be collected a dozen times.
+	m.ReadSegments(func(_ *intent.State, replaced *compiler.Compiler) { replaced.StopCompilation() })
 	state, err := intent.DecodeSnapshot(snapshot, increments...)
 	if err != nil {
 		return nil, err
