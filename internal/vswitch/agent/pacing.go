@@ -1,6 +1,9 @@
 package agent
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A cluster can have 29 members. A switch that asked all of them at once would multiply the load that made them defer it, and one
 // that waited dialInterval for each of a lost zone's would miss the 2 s bound (journal/relay-overload.md).
@@ -17,8 +20,10 @@ const (
 
 // pacingState describes the attempts since the latest fresh message that a replica has answered without admitting them.
 type pacingState struct {
-	declinedRelayCount, declinedVoterCount int
-	declineTime                            time.Time
+	declinedRelayCount int
+	// declinedVoters omits a voter whose connection has failed since. That one may have restarted, and then needs the commit proof again.
+	declinedVoters []*replica
+	declineTime    time.Time
 }
 
 // recordDecline counts each attempt once.
@@ -27,22 +32,23 @@ func (s *replicaSet) recordDecline(attempt *stream) {
 	case attempt.hasWaited:
 		return
 	case attempt.replica.isFallback:
-		s.declinedVoterCount++
+		s.forgetDecline(attempt.replica)
+		s.declinedVoters = append(s.declinedVoters, attempt.replica)
 	default:
 		s.declinedRelayCount++
 	}
 	s.declineTime = time.Now()
 }
 
+func (s *pacingState) forgetDecline(voter *replica) {
+	s.declinedVoters = slices.DeleteFunc(s.declinedVoters, func(declined *replica) bool { return declined == voter })
+}
+
 // getPacedTime returns the earliest time of an attempt to target. It is zero in a cluster without relays.
 func (s *replicaSet) getPacedTime(target *replica) time.Time {
-	voterCount := 0
-	for _, known := range s.replicas {
-		if known.isFallback {
-			voterCount++
-		}
-	}
-	if voterCount == 0 || target == s.preferred || s.declinedRelayCount < maxUnpacedRelayCount || target.isFallback && s.declinedVoterCount < voterCount {
+	hasRelays := slices.ContainsFunc(s.replicas, func(known *replica) bool { return known.isFallback })
+	isUnaskedVoter := target.isFallback && !slices.Contains(s.declinedVoters, target)
+	if !hasRelays || target == s.preferred || s.declinedRelayCount < maxUnpacedRelayCount || isUnaskedVoter {
 		return time.Time{}
 	}
 	return s.declineTime.Add(pacedAttemptInterval)

@@ -299,6 +299,8 @@ func (s *replicaSet) recordFailure(failed *stream, cause error) {
 	if refusal, isRefused := errors.AsType[*protocol.RefusalError](cause); isRefused {
 		delay = max(refusal.RetryDelay, minRetryInterval)
 		s.recordDecline(failed)
+	} else {
+		s.forgetDecline(failed.replica)
 	}
 	failed.replica.retryTime = now.Add(delay)
 	if s.preferred == failed.replica {
