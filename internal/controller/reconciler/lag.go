@@ -119,6 +119,7 @@ func isRelayLagShared(peers map[string]enforcement.Load, leaderLossTime time.Tim
 
 // areRelaysLagging reports whether the relays that lag have more switches than the others can take. Each can take as many as
 // their mean, and at least maxUndelayedStreamCount. A load that several relays cannot carry would only overload the voters too.
+// One relay that lags alone is more likely faulty, and its switches would stay stale for as long as the fault lasts.
 func areRelaysLagging(peers map[string]enforcement.Load) bool {
 	var relayCount, currentCount, streamCount, laggingStreamCount int
 	for _, load := range peers {
@@ -132,5 +133,5 @@ func areRelaysLagging(peers map[string]enforcement.Load) bool {
 			currentCount++
 		}
 	}
-	return relayCount > 1 && laggingStreamCount >= currentCount*max(streamCount/relayCount, maxUndelayedStreamCount)
+	return relayCount-currentCount > 1 && laggingStreamCount >= currentCount*max(streamCount/relayCount, maxUndelayedStreamCount)
 }

@@ -27,6 +27,7 @@ func TestRelaysLagTogetherOnlyIfTheOthersCannotTakeTheirSwitches(t *testing.T) {
 	}{
 		{18, 17, 30_000, true}, {18, 10, 30_000, true}, {18, 6, 30_000, false}, {18, 0, 30_000, false},
 		{3, 3, 60, true}, {3, 2, 2000, false}, {3, 2, 30_000, true}, {1, 1, 30_000, false},
+		{2, 1, 30_000, false}, {2, 2, 30_000, true},
 	} {
 		require.Equal(t, test.expected, areRelaysLagging(newRelayLoads(test.relayCount, test.laggingCount, test.streamCount)), "%+v", test)
 	}
