@@ -53,17 +53,11 @@ func newMetadataPutCommand(directory *guestdata.Directory) *cobra.Command {
 	var data guestdata.Data
 	var keysPath, userDataPath string
 	command := newDeviceCommand("put", "Replace the data of a port's guest", func(_ io.Writer, portID uint64) error {
-		keys, keysErr := readOptionalFile(keysPath, guestdata.MaxPublicKeysSize)
-		userData, userDataErr := readOptionalFile(userDataPath, guestdata.MaxUserDataSize)
-		err := errors.Join(keysErr, userDataErr)
-		if err != nil {
+		var keysErr, userDataErr error
+		data.PublicKeys, keysErr = parseOptionalFile(keysPath, guestdata.MaxPublicKeysSize, guestdata.ParseKeysFile)
+		data.UserData, userDataErr = parseOptionalFile(userDataPath, guestdata.MaxUserDataSize, guestdata.ParseUserDataFile)
+		if err := errors.Join(keysErr, userDataErr); err != nil {
 			return err
-		}
-		if data.PublicKeys, err = guestdata.ParsePublicKeys(keys); err != nil {
-			return fmt.Errorf("%s: %w", keysPath, err)
-		}
-		if data.UserData, err = guestdata.NormalizeUserData(userData); err != nil {
-			return fmt.Errorf("%s: %w", userDataPath, err)
 		}
 		return directory.Put(portID, data)
 	})
@@ -75,19 +69,24 @@ func newMetadataPutCommand(directory *guestdata.Directory) *cobra.Command {
 	return command
 }
 
-// readOptionalFile returns nil for an empty path.
-func readOptionalFile(path string, maxSize int) ([]byte, error) {
+// parseOptionalFile returns the zero value for an empty path. Its errors name the file.
+func parseOptionalFile[Result any](path string, maxSize int, parse func([]byte) (Result, error)) (result Result, _ error) {
 	if path == "" {
-		return nil, nil
+		return result, nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	defer file.Close()
 	content, err := io.ReadAll(io.LimitReader(file, int64(maxSize)+1))
-	if len(content) > maxSize {
-		return nil, fmt.Errorf("%s has more than %d bytes", path, maxSize)
+	if err != nil {
+		return result, err
+	} else if len(content) > maxSize {
+		return result, fmt.Errorf("%s has more than %d bytes", path, maxSize)
 	}
-	return content, err
+	if result, err = parse(content); err != nil {
+		return result, fmt.Errorf("%s: %w", path, err)
+	}
+	return result, nil
 }

@@ -1,11 +1,8 @@
 package cli
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,10 +19,10 @@ func (a *application) newPortXMLCommand() *cobra.Command {
 		if guest.Ports, err = i.resolveGuestPorts(strings.Split(i.arguments[0], ",")); err != nil {
 			return err
 		}
-		if guest.PublicKeys, err = parseGuestFile(i, keysPath, guestdata.MaxPublicKeysSize, parseRequiredKeys); err != nil {
+		if guest.PublicKeys, err = parseGuestFile(i, keysPath, guestdata.MaxPublicKeysSize, guestdata.ParseKeysFile); err != nil {
 			return err
 		}
-		if guest.UserData, err = parseGuestFile(i, userDataPath, guestdata.MaxUserDataSize, parseUserData); err != nil {
+		if guest.UserData, err = parseGuestFile(i, userDataPath, guestdata.MaxUserDataSize, guestdata.ParseUserDataFile); err != nil {
 			return err
 		}
 		text, err := guest.FormatElements()
@@ -62,30 +59,6 @@ func (i *invocation) resolveGuestPorts(names []string) (ports []domainxml.Port, 
 		ports = append(ports, domainxml.Port{Tenant: tenant, Name: port.Name, ID: port.ID, MAC: port.MAC})
 	}
 	return ports, nil
-}
-
-func parseRequiredKeys(content []byte) ([]string, error) {
-	keys, err := guestdata.ParsePublicKeys(content)
-	if err == nil && len(keys) == 0 {
-		return nil, errors.New("the file has no key")
-	}
-	return keys, err
-}
-
-// userDataHeader matches the starts by which cloud-init recognizes a format that can contain a cloud-config.
-var userDataHeader = regexp.MustCompile(`(?i)^\s*(#cloud-|#!|## *template:)|mime-version:`)
-
-// parseUserData refuses what cloud-init would ignore silently.
-func parseUserData(content []byte) ([]byte, error) {
-	content, err := guestdata.NormalizeUserData(content)
-	switch {
-	case err == nil && len(content) == 0:
-		return nil, errors.New("the file is empty")
-	case bytes.Contains(content, []byte("\n#cloud-config")) && !userDataHeader.Match(content):
-		return nil, errors.New("#cloud-config must be the first line, or cloud-init ignores the file")
-	default:
-		return content, err
-	}
 }
 
 // parseGuestFile returns the zero value for an empty path. Its errors name the file.

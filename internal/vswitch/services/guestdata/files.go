@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"golang.org/x/crypto/ssh"
@@ -38,12 +39,37 @@ func ParsePublicKeys(content []byte) (keys []string, err error) {
 	return keys, nil
 }
 
-// NormalizeUserData undoes what an editor does to a text, which would make cloud-init ignore it or its script fail:
+// normalizeUserData undoes what an editor does to a text, which would make cloud-init ignore it or its script fail:
 // a byte order mark, and carriage returns after a first line that starts with "#". Other content, such as gzip or MIME, is unchanged.
-func NormalizeUserData(content []byte) ([]byte, error) {
+func normalizeUserData(content []byte) ([]byte, error) {
 	content, err := decodeByteOrderMark(content)
 	if firstLine, _, _ := bytes.Cut(content, []byte("\n")); bytes.HasPrefix(firstLine, []byte("#")) && bytes.HasSuffix(firstLine, []byte("\r")) {
 		content = bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n"))
 	}
 	return content, err
+}
+
+// ParseKeysFile is ParsePublicKeys for a file that a user has named, which must have a key.
+func ParseKeysFile(content []byte) ([]string, error) {
+	keys, err := ParsePublicKeys(content)
+	if err == nil && len(keys) == 0 {
+		return nil, errors.New("the file has no key")
+	}
+	return keys, err
+}
+
+// userDataHeader matches the starts by which cloud-init recognizes a format that can contain a cloud-config.
+var userDataHeader = regexp.MustCompile(`(?i)^\s*(#cloud-|#!|## *template:)|mime-version:`)
+
+// ParseUserDataFile refuses what cloud-init would ignore silently.
+func ParseUserDataFile(content []byte) ([]byte, error) {
+	content, err := normalizeUserData(content)
+	switch {
+	case err == nil && len(content) == 0:
+		return nil, errors.New("the file is empty")
+	case bytes.Contains(content, []byte("\n#cloud-config")) && !userDataHeader.Match(content):
+		return nil, errors.New("#cloud-config must be the first line, or cloud-init ignores the file")
+	default:
+		return content, err
+	}
 }

@@ -55,15 +55,17 @@ func TestParsePublicKeys(t *testing.T) {
 	require.ErrorContains(t, err, "this is a private key")
 }
 
-func TestNormalizeUserData(t *testing.T) {
+func TestParseUserDataFile(t *testing.T) {
 	for input, expected := range map[string]string{
 		"\ufeff#!/bin/sh\r\ntrue\r\n": "#!/bin/sh\ntrue\n",
 		"\xff\xfe#\x00!\x00":          "#!",
 		"#!/bin/sh\necho '\r\n'":      "#!/bin/sh\necho '\r\n'",
 		"\x1f\x8b\xff\r\n":            "\x1f\x8b\xff\r\n",
 	} {
-		actual, err := NormalizeUserData([]byte(input))
+		actual, err := ParseUserDataFile([]byte(input))
 		require.NoError(t, err)
 		require.Equal(t, expected, string(actual))
 	}
+	_, err := ParseUserDataFile([]byte("---\n#cloud-config\n"))
+	require.ErrorContains(t, err, "must be the first line")
 }
