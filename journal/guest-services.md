@@ -46,3 +46,15 @@ The switch's index maps the hash of the name and the primary address to the port
 
 It is a file on the host, which the switch reads at each request. A cache would have to learn of a write before the guest's first request.
 Copying the file between switches during a migration was rejected: libvirt already carries the domain's XML, and a cold move has no source to ask.
+
+## Cost to forwarding
+
+A batch reads the length of one channel, and a forwarded frame passes no new code. `benchmarks/datapath --systems fabric --groups throughput` ran alternately
+on the commit that added the services and on its parent, ten times each, on 16 vCPUs without CPU steal, while the machine's other 16 were busy:
+
+| | Median, kpps | Range |
+| --- | --- | --- |
+| Without the services | 280 | 254 to 311 |
+| With them | 296 | 209 to 305 |
+
+That shows no loss, but the spread is too wide to prove a bound of 3%.
