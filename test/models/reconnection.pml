@@ -29,7 +29,7 @@ mtype = { NoWorkWhileLagging, KeepsStream, OneMove, ProofsDelivered, Served };
 /* Deferred: the replica holds the request. Admitted: its answer is under way. Greeted: the Hello is under way. */
 mtype = { Closed, Standby, Requested, Deferred, Admitted, Greeted, Streaming, Refused };
 
-typedef Replica { bool isCurrent = true, isFull, hasProof; mtype link = Closed; bool claimsStream };
+typedef Replica { bool isCurrent = true, isFull, hasProof, isStartingAlone; mtype link = Closed; bool claimsStream };
 Replica replicas[REPLICA_COUNT];
 /* isFresh: the last message of the switch's stream came from a current replica, and has not expired. */
 bool isFresh = true, hasLeader = true;
@@ -46,6 +46,7 @@ byte faultCount, helloCount;
 #define servesCurrent(index) (isStreaming(index) && replicas[index].isCurrent)
 #define hasRoom(index) (!replicas[index].isFull)
 #define isAvailable(index) (hasRoom(index) && replicas[index].isCurrent)
+#define hasServed(index) replicas[index].hasProof
 #define lacksProof(index) (!replicas[index].hasProof)
 
 #define isCurrentReplica(index) replicas[index].isCurrent
@@ -56,7 +57,8 @@ byte faultCount, helloCount;
 #elif defined(DESIGN_STAY_IF_ANY_PEER_LAGS)
 #define isToldToStay (any(isStreaming) && hasLeader && any(isLaggingPeer))
 #else
-#define isToldToStay (any(isStreaming) && hasLeader && !any(isCurrentReplica))
+#define mayShareLag(index) (isStreaming(index) && !replicas[index].isStartingAlone)
+#define isToldToStay (any(mayShareLag) && hasLeader && !any(isCurrentReplica))
 #endif
 
 inline closeOthers(closesStreams) {
@@ -86,7 +88,7 @@ active [REPLICA_COUNT] proctype Link() {
 end:
   do
   /* Faults and recoveries. */
-  :: d_step { faultCount < MAX_FAULTS -> faultCount++; helloCount = 0; self.isCurrent = !self.isCurrent;
+  :: d_step { faultCount < MAX_FAULTS -> faultCount++; helloCount = 0; self.isCurrent = !self.isCurrent; self.isStartingAlone = false;
        printf("> replica %d has isCurrent=%d\n", _pid, self.isCurrent) }
   :: d_step { faultCount < MAX_FAULTS && (self.isFull || self.link == Closed) -> faultCount++; self.isFull = !self.isFull;
        printf("> replica %d has isFull=%d\n", _pid, self.isFull);
@@ -94,7 +96,8 @@ end:
   :: d_step { faultCount < MAX_FAULTS -> faultCount++; helloCount = 0;
        printf("> replica %d restarts\n", _pid);
        isFresh = isFresh && !isStreaming(_pid);
-       self.isCurrent = false; self.hasProof = false; self.link = Closed; self.claimsStream = false }
+       self.isCurrent = false; self.hasProof = false; self.link = Closed; self.claimsStream = false;
+       self.isStartingAlone = any(hasServed) }
 
   :: d_step { faultCount < MAX_FAULTS && _pid == 0 -> faultCount++; hasLeader = !hasLeader; printf("> hasLeader=%d\n", hasLeader) }
 
@@ -124,7 +127,7 @@ end:
 #ifndef NO_RENEWAL_OF_DEFERRED_REQUESTS
   :: d_step { self.link == Deferred && !any(isOpen) -> self.link = Closed; self.claimsStream = false }
 #endif
-  :: d_step { self.link == Requested && !self.claimsStream && hasLeader && !any(isCurrentReplica) && any(isClaiming) ->
+  :: d_step { self.link == Requested && !self.claimsStream && !self.isStartingAlone && hasLeader && !any(isCurrentReplica) && any(isClaiming) ->
        printf("> replica %d queues the switch, with is_cluster_lagging\n", _pid); closeOthers(false) }
   :: d_step { self.link == Admitted -> self.link = Greeted;
        printf("> Hello to replica %d\n", _pid);
