@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 // Deliveries take all CPU time that is free, in smaller and smaller deltas. The first switches of a reconnection storm would thus slow
@@ -53,6 +55,9 @@ func (d *stormDetector) recordStalledHosts(hostCount, survivorCount int) {
 
 func (r *Reconciler) updateStorm() {
 	isStorm := r.storm.evaluateTick(r.acceptor.CountPendingHandshakes())
+	if isStorm { // A collection would take a sixth of the storm's CPU time, and delay commits by a second.
+		daemon.PostponeCollection()
+	}
 	if r.isInStorm == isStorm {
 		return
 	}

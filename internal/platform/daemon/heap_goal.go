@@ -6,15 +6,17 @@ import (
 	"runtime/metrics"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 const (
 	// A burst of requests is live during fewer than recentCollectionCount collections.
 	recentCollectionCount = 6
 	// The heap may always grow by minGCPercent, and by minHeapHeadroom bytes unless that exceeds defaultGCPercent.
-	defaultGCPercent = 100
-	minGCPercent     = 50
-	minHeapHeadroom  = 128 << 20
+	defaultGCPercent   = 100
+	minGCPercent       = 50
+	minHeapHeadroom    = 128 << 20
+	postponedGCPercent = 125
 	// A heap that is lastingly above largeHeapSize, or is being loaded, may grow by largeHeapHeadroom. See journal/garbage-collection.md.
 	largeHeapSize, largeHeapHeadroom = 768 << 20, 1 << 30
 )
@@ -38,6 +40,8 @@ var heapGoal struct {
 	isStabilized   bool
 	extensionCount int
 	history        heapHistory
+	// isPostponed is set from PostponeCollection until the next collection has ended.
+	isPostponed atomic.Bool
 }
 
 func readByteCount(name string) int64 {
@@ -60,7 +64,23 @@ func StabilizeHeapGoal() {
 		} else {
 			debug.SetGCPercent(getExtendedPercent(liveSize))
 		}
+		heapGoal.isPostponed.Store(false)
 	})
+}
+
+// PostponeCollection lets the heap grow by postponedGCPercent until the next collection. It does not block, and does nothing without
+// StabilizeHeapGoal.
+func PostponeCollection() {
+	if heapGoal.isPostponed.Swap(true) {
+		return
+	}
+	go func() { // SetGCPercent waits for a collection in progress.
+		heapGoal.Lock()
+		defer heapGoal.Unlock()
+		if heapGoal.isStabilized && readByteCount("/gc/gogc:percent") < postponedGCPercent {
+			debug.SetGCPercent(postponedGCPercent)
+		}
+	}()
 }
 
 // getExtendedPercent returns the GC percentage that lets the heap grow by largeHeapHeadroom. The runtime scales its minimum heap

@@ -47,3 +47,18 @@ func TestGoalAfterAnExtensionIsAboveTheHeap(t *testing.T) {
 	require.InEpsilon(t, currentSize*5/4, liveSize*(100+getResumptionPercent(liveSize, currentSize))/100, 0.01)
 	require.Equal(t, defaultGCPercent, getResumptionPercent(currentSize, currentSize), "a small load must keep the default")
 }
+
+func TestPostponementLastsForOneCollection(t *testing.T) {
+	StabilizeHeapGoal()
+	isPostponed := func() bool { return readByteCount("/gc/gogc:percent") == postponedGCPercent }
+	for range 2 {
+		require.Eventually(t, func() bool {
+			PostponeCollection()
+			return isPostponed()
+		}, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool {
+			runtime.GC()
+			return !isPostponed()
+		}, time.Minute, time.Millisecond)
+	}
+}
