@@ -48,3 +48,8 @@ All pages halved, and the machine had less other load in the second run: **these
 - The lists of tenants and tokens build a page of 20,000 items under the state's read lock. That delayed a change by up to 28 ms, and now runs on all processors.
 - Every open watch polls each 50 ms. A tenant's idle watch no longer scans other tenants' versions, but 100,000 open watches were not measured.
 - A restore report now lists the hosts outside the lock. It was not timed at this size.
+- A backup decodes up to 512 MiB of stored history, and allocates 3.3 GB for that. Its replica then collects once a second for 5 s. The slowest change during one took 107 ms, and 40 ms
+  in a later run, which captured the sections in parallel.
+
+At 3b711f71 and later, on 16 CPUs of a busy machine, the slowest first page was the largest tenant's policy at an earlier version: 579 and 627 ms. In the quieter of those two runs, the slowest concurrent change
+took 5 ms for the tenants, 3 for the tokens, at most 17 for any other read but one of the history (55), and 24 without any read. The other run had delays of up to 380 ms, also beside a read of 1 kB.
