@@ -15,9 +15,14 @@ import (
 
 var shardedWorkload = flag.String("sharded-workload", "", "workload directory for TestShardedWorkload")
 
-// runShards runs one shard per network namespace and checks the merged history. Each namespace has
-// one address on a common bridge.
-func runShards(t *testing.T, shardCount int, arguments ...string) {
+// A shardedRun has one shard per network namespace. Each namespace has one address on a common bridge.
+type shardedRun struct {
+	machines                     []*testbed.Namespace
+	shards                       []*program
+	addresses, outputDirectories []string
+}
+
+func startShards(t *testing.T, shardCount int, arguments ...string) shardedRun {
 	if err := testbed.CheckRequirements(); err != nil {
 		t.Skipf("SKIPPED the sharded run: %v", err)
 	}
@@ -47,7 +52,14 @@ func runShards(t *testing.T, shardCount int, arguments ...string) {
 			"--shard-index", strconv.Itoa(index), "--addresses", strings.Join(addresses, ","),
 		}, arguments...)...))
 	}
-	for _, shard := range shards {
+	return shardedRun{machines, shards, addresses, outputDirectories}
+}
+
+// runShards checks the merged history.
+func runShards(t *testing.T, shardCount int, arguments ...string) {
+	run := startShards(t, shardCount, arguments...)
+	outputDirectories := run.outputDirectories
+	for _, shard := range run.shards {
 		require.NoError(t, shard.waitForExit())
 	}
 

@@ -48,7 +48,7 @@ func (c *checker) indexHosts() {
 		for index, applied := range h.reports {
 			observations[index] = observation{applied.At, applied.Version}
 		}
-		h.outages, h.applied = outages, newProgress(observations)
+		h.applied = newProgress(observations)
 		for _, o := range outages {
 			if o.Condition == history.ConditionDown {
 				h.forwardingOutages = append(h.forwardingOutages, history.Interval{Start: o.possible.Start, End: h.getFirstTableTime(&o)})
@@ -56,6 +56,7 @@ func (c *checker) indexHosts() {
 				h.forwardingOutages = append(h.forwardingOutages, o.possible)
 			}
 		}
+		h.outages = deletePacketLosses(outages)
 	})
 }
 

@@ -50,12 +50,12 @@ func (c *checker) listOutages(isReplica bool, nodeCount int) [][]outage {
 
 // blocksControl reports whether o keeps its node from exchanging messages with the replicas.
 func (o *outage) blocksControl() bool {
-	return o.Condition != history.ConditionDiskFull && o.Condition != history.ConditionDiskSlow && o.affectsQuorum()
+	return o.Condition != history.ConditionDiskFull && o.Condition != history.ConditionDiskSlow && o.Condition != history.ConditionClockOffset
 }
 
-// affectsQuorum reports whether o may keep a voter from taking part in a commit.
-func (o *outage) affectsQuorum() bool {
-	return o.Condition != history.ConditionClockOffset && o.Condition != history.ConditionLosingPackets
+// deletePacketLosses leaves the outages that can excuse more than the undelivered packets of tenants.
+func deletePacketLosses(outages []outage) []outage {
+	return slices.DeleteFunc(outages, func(o outage) bool { return o.Condition == history.ConditionLosingPackets })
 }
 
 // blocksDeltas reports whether o keeps a switch from receiving anything. One that stops reading still
@@ -88,6 +88,9 @@ type replicaHistory struct {
 
 func (c *checker) indexReplicas() {
 	c.replicas.outages, c.replicas.voterCount = c.listOutages(true, c.Manifest.ReplicaCount+c.Manifest.RelayCount), c.Manifest.ReplicaCount
+	for node, outages := range c.replicas.outages {
+		c.replicas.outages[node] = deletePacketLosses(outages)
+	}
 	for _, o := range slices.Concat(c.replicas.outages...) {
 		for _, at := range []time.Duration{o.possible.Start, o.certain.End} {
 			c.replicas.transitions = append(c.replicas.transitions, history.Interval{Start: at, End: at + revocationBound})
@@ -105,7 +108,7 @@ func (c *checker) indexReplicas() {
 			// The process needs time to start. A commit shows that a quorum is serving again.
 			interval.End += min(c.getCommitDelay(interval.End), c.getRestartBound())
 		}
-		return interval, o.affectsQuorum(), o.hasDamagedDisk()
+		return interval, o.Condition != history.ConditionClockOffset, o.hasDamagedDisk()
 	})
 }
 

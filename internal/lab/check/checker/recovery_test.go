@@ -103,6 +103,14 @@ func TestRecoveryBounds(t *testing.T) {
 			addStatusRead(f, 1, "503")
 			f.addReplicaDowntime(50, 3000, 2, workload.DiskKept)
 		}},
+		{name: "a status read fails on a replica that loses packets", violated: criteria, build: func(f *fixture) {
+			addStatusRead(f, 1, "503")
+			f.addOutage(50, 3000, history.Fault{IsReplica: true, Node: 1, Condition: history.ConditionLosingPackets, IsExternal: true})
+		}},
+		{name: "a host that loses packets repeats its handshake", violated: criteria, build: func(f *fixture) {
+			addHandshakes(f, 2100, 2200, 2300)
+			f.addOutage(2250, 3000, history.Fault{Node: idleHost, Condition: history.ConditionLosingPackets, IsExternal: true})
+		}},
 		{name: "no status is read", incomplete: criteria, build: func(f *fixture) { f.Workload.Criteria.MaxStatusRead = 1000 }},
 		{name: "a resync has the largest size", build: func(f *fixture) { addSizedResync(f, 2000+64<<10) }},
 		{name: "a resync is larger", violated: criteria, build: func(f *fixture) { addSizedResync(f, 2001+64<<10) }},

@@ -32,7 +32,7 @@ type externalFault struct {
 }
 
 // parseExternalFault accepts a power loss only on the machines of replicas, because the history of its shards is lost.
-func parseExternalFault(data []byte, shardCount, dedicatedShardCount int) (fault externalFault, err error) {
+func parseExternalFault(data []byte, shardCount, dedicatedShardCount int, voterShards []int) (fault externalFault, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&fault); err != nil {
@@ -47,6 +47,11 @@ func parseExternalFault(data []byte, shardCount, dedicatedShardCount int) (fault
 	}
 	if len(fault.Shards) == 0 || slices.Min(fault.Shards) < 1 || slices.Max(fault.Shards) >= shardCount {
 		return fault, fmt.Errorf("shards is %v, expected indexes from 1 to %d for type %s", fault.Shards, shardCount-1, fault.Type)
+	}
+	// The checker would take such a partition for a loss of the quorum, which suspends the time bounds.
+	remainingCount := len(slices.DeleteFunc(slices.Clone(voterShards), func(shard int) bool { return slices.Contains(fault.Shards, shard) }))
+	if template.Condition == history.ConditionPartitioned && 2*remainingCount <= len(voterShards) {
+		return fault, fmt.Errorf("shards %v hold %d of %d voters, expected a minority", fault.Shards, len(voterShards)-remainingCount, len(voterShards))
 	}
 	if times := slices.Concat(fault.Start[:], fault.End[:]); !slices.IsSorted(times) {
 		return fault, fmt.Errorf("start and end are %f, expected ascending times", times)
@@ -71,7 +76,11 @@ func (r *run) recordExternalFault(context.Context) error {
 	if err != nil {
 		return err
 	}
-	fault, err := parseExternalFault(data, r.config.getShardCount(), r.config.getDedicatedShardCount())
+	var voterShards []int
+	for _, voter := range r.cluster.Replicas {
+		voterShards = append(voterShards, voter.ShardIndex)
+	}
+	fault, err := parseExternalFault(data, r.config.getShardCount(), r.config.getDedicatedShardCount(), voterShards)
 	if err != nil {
 		return fmt.Errorf("%s: %w", r.config.ExternalFaultFile, err)
 	}

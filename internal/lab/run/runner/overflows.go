@@ -23,9 +23,9 @@ var udpStatisticsPattern = regexp.MustCompile(`Udp: (.*)\nUdp: (.*)`)
 // An overflowMonitor records the packets that the kernel drops from full UDP sockets, so that the
 // checker can tell them from packets that a switch dropped. It is safe for concurrent use.
 type overflowMonitor struct {
-	cluster   *cluster.Cluster
-	writer    *history.Writer
-	isSharded bool
+	cluster         *cluster.Cluster
+	writer          *history.Writer
+	includesDevices bool
 
 	mutex      sync.Mutex
 	sampleTime time.Duration
@@ -34,10 +34,10 @@ type overflowMonitor struct {
 	dropCounts map[uint64]uint64
 }
 
-func newOverflowMonitor(c *cluster.Cluster, writer *history.Writer, isSharded bool) *overflowMonitor {
+func newOverflowMonitor(c *cluster.Cluster, writer *history.Writer, includesDevices bool) *overflowMonitor {
 	// An error recurs in recordOverflows.
-	totals, _ := readDropTotals(isSharded)
-	return &overflowMonitor{cluster: c, writer: writer, isSharded: isSharded, totals: totals, dropCounts: map[uint64]uint64{}}
+	totals, _ := readDropTotals(includesDevices)
+	return &overflowMonitor{cluster: c, writer: writer, includesDevices: includesDevices, totals: totals, dropCounts: map[uint64]uint64{}}
 }
 
 // recordOverflows records the drops since the last call. It lists the sockets, which is slow with
@@ -49,7 +49,7 @@ func (monitor *overflowMonitor) recordOverflows() error {
 	monitor.sampleTime = clock.Now()
 	previous := monitor.totals
 	var err error
-	if monitor.totals, err = readDropTotals(monitor.isSharded); err != nil {
+	if monitor.totals, err = readDropTotals(monitor.includesDevices); err != nil {
 		return err
 	}
 	if count := monitor.totals.backlogDropCount - previous.backlogDropCount; monitor.totals.backlogDropCount > previous.backlogDropCount {
@@ -102,7 +102,7 @@ func (monitor *overflowMonitor) mapSocketsToHosts() map[netip.AddrPort]int {
 // dropTotals counts the drops of all UDP sockets, and of the kernel's queues that packets to any of them pass.
 type dropTotals struct{ socketDropCount, backlogDropCount uint64 }
 
-// includesDevices is for a shard, whose packets leave through a device. One machine uses only loopback.
+// includesDevices is for a shard whose tunnel packets leave through a device. One machine uses only loopback.
 func readDropTotals(includesDevices bool) (totals dropTotals, err error) {
 	fileSystem, err := procfs.NewDefaultFS()
 	if err != nil {

@@ -223,7 +223,8 @@ func (r *run) loadTopology(ctx context.Context) (err error) {
 
 // startSwitches returns, on shard 0, when the topology is enforced on all shards.
 func (r *run) startSwitches(ctx context.Context) error {
-	r.overflows = newOverflowMonitor(r.cluster, r.writer, len(r.shard.machines) > 0)
+	hasRealSwitch := slices.ContainsFunc(cluster.ListRealSwitches(r.cluster.Switches), func(s *cluster.Switch) bool { return s.IsLocal })
+	r.overflows = newOverflowMonitor(r.cluster, r.writer, len(r.shard.machines) > 0 && hasRealSwitch)
 	r.usage = newUsageMonitor(r.cluster, r.writer, r.config.ShardIndex)
 	r.injector = faults.NewInjector(faults.Config{
 		Workload: r.workload, Cluster: r.cluster, Writer: r.writer, TopicLog: r.shard.topicLog,
