@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"math"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -150,5 +151,74 @@ func TestRestoredClusterHasTheUsageOfItsBackup(t *testing.T) {
 			require.NoError(t, err)
 		})
 		require.EqualValues(t, 100, f.readTotal(f.Replicas[0]))
+	})
+}
+
+func TestVotersWithNewStoresGiveNoLowerTotal(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		f := startUsageFixture(t)
+		f.reportUsage(1, 100)
+		require.EqualValues(t, 100, f.readTotal(f.Replicas[0]))
+		// As after a restore or the growth from one voter, if the first voter restarts before the others have fetched its records.
+		for _, replica := range f.Replicas {
+			require.NoError(t, replica.Stop())
+		}
+		for _, replica := range f.Replicas[1:] {
+			f.eraseUsage(replica)
+		}
+		time.Sleep(10 * time.Second)
+		reader := f.NewClient(f.Token, f.Replicas[1])
+		usage, err := reader.GetUsage(t.Context(), "acme")
+		require.ErrorContains(t, err, "the usage is unavailable", "%+v", usage)
+		_, err = reader.ListUsage(t.Context())
+		require.ErrorContains(t, err, "the usage is unavailable")
+
+		f.Replicas[0].Start()
+		time.Sleep(10 * time.Second)
+		for _, replica := range f.Replicas {
+			require.NoError(t, replica.Stop())
+		}
+		for _, replica := range f.Replicas[1:] {
+			replica.Start()
+		}
+		require.EqualValues(t, 100, f.readTotal(f.Replicas[1]))
+		actual, err := reader.ListUsage(t.Context())
+		require.NoError(t, err)
+		require.Len(t, actual, 1)
+	})
+}
+
+func TestUnusedClusterAnswersUsageWithoutOneVoter(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		f := startUsageFixture(t)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.Replicas[0].Stop())
+		require.Zero(t, f.readTotal(f.Replicas[1]))
+	})
+}
+
+func TestReportThatOverflowsATotalDoesNotLowerIt(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		f := startUsageFixture(t)
+		f.reportUsage(1, 100)
+		f.reportUsage(2, math.MaxUint64-99)
+		require.GreaterOrEqual(t, f.readTotal(f.Replicas[0]), uint64(100))
+	})
+}
+
+func TestHostCannotReportUsageOfAPortThatItNeverHad(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		f := startUsageFixture(t)
+		_, err := f.Client.Commit(t.Context(),
+			client.Operation{Type: client.OperationTenantCreate, Tenant: "zeta", Networks: []client.Network{{Name: "web", CIDR: "10.0.0.0/24"}}},
+			client.Operation{Type: client.OperationPortCreate, Tenant: "zeta", Port: &client.Port{Name: "vm", Network: "web"}})
+		require.NoError(t, err)
+		policy, err := f.Client.GetPolicy(t.Context(), "zeta")
+		require.NoError(t, err)
+		f.tenantID, f.portID = policy.Tenant.ID, policy.Ports[0].ID
+		f.reportUsage(1, 100)
+		usage, err := f.Client.GetUsage(t.Context(), "zeta")
+		require.NoError(t, err)
+		testutil.ExpectKnownBug(t, "host-reports-usage-of-any-tenant", usage.InternalSentBytes == 0)
 	})
 }

@@ -3,6 +3,7 @@ package usagestore
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -75,8 +76,12 @@ func (b Bytes) Merge(other Bytes) Bytes {
 	return Bytes{max(b[0], other[0]), max(b[1], other[1]), max(b[2], other[2])}
 }
 
+// add saturates, so that a false report cannot lower a total.
 func (b Bytes) add(other Bytes) Bytes {
-	return Bytes{b[0] + other[0], b[1] + other[1], b[2] + other[2]}
+	for index := range b {
+		b[index] += min(other[index], math.MaxUint64-b[index])
+	}
+	return b
 }
 
 func (b Bytes) subtract(other Bytes) Bytes {

@@ -128,7 +128,9 @@ type Response struct {
 	Digests []*TenantDigest         `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
 	Records []*protocol.UsageRecord `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	// Set if digests or records is not the last page.
-	HasMore       bool `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	HasMore bool `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// Set if totals or digests may lack what a former store of this voter has confirmed.
+	IsIncomplete  bool `protobuf:"varint,5,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *Response) GetRecords() []*protocol.UsageRecord {
 func (x *Response) GetHasMore() bool {
 	if x != nil {
 		return x.HasMore
+	}
+	return false
+}
+
+func (x *Response) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
 	}
 	return false
 }
@@ -257,12 +266,13 @@ const file_internal_controller_usagestore_exchange_proto_rawDesc = "" +
 	"\x11record_tenant_ids\x18\x05 \x03(\x04R\x0frecordTenantIds\x12A\n" +
 	"\rrecords_after\x18\x06 \x01(\v2\x1c.fabric.protocol.UsageRecordR\frecordsAfter\x12,\n" +
 	"\x12has_missed_records\x18\a \x01(\bR\x10hasMissedRecordsB\x10\n" +
-	"\x0e_digests_after\"\xce\x01\n" +
+	"\x0e_digests_after\"\xf3\x01\n" +
 	"\bResponse\x124\n" +
 	"\x06totals\x18\x01 \x03(\v2\x1c.fabric.protocol.UsageRecordR\x06totals\x129\n" +
 	"\adigests\x18\x02 \x03(\v2\x1f.fabric.usagestore.TenantDigestR\adigests\x126\n" +
 	"\arecords\x18\x03 \x03(\v2\x1c.fabric.protocol.UsageRecordR\arecords\x12\x19\n" +
-	"\bhas_more\x18\x04 \x01(\bR\ahasMore\"C\n" +
+	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12#\n" +
+	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\"C\n" +
 	"\fTenantDigest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digestB7Z5norvale.example/fabric/internal/controller/usagestoreb\x06proto3"

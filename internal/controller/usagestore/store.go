@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
@@ -43,7 +42,7 @@ type Config struct {
 	Logger     *slog.Logger
 }
 
-// A task runs on the store's goroutine. Without a write, its database is nil until the directory exists.
+// A task runs on the store's goroutine. Without a write, its database is nil until one exists.
 type task struct {
 	hasWrite bool
 	run      func(*pebble.DB) error
@@ -55,7 +54,8 @@ type Store struct {
 	config Config
 	tasks  chan task
 	// failure is set while the database waits to be opened again.
-	failure atomic.Pointer[error]
+	failure    atomic.Pointer[error]
+	isComplete atomic.Bool
 }
 
 // New returns a Store that accesses no file before Run.
@@ -74,6 +74,7 @@ func (s *Store) Run(ctx context.Context) {
 			return
 		}
 		s.failure.Store(new(err))
+		s.isComplete.Store(false)
 		s.config.Logger.Error("cannot store the usage", "directory", s.config.Directory, "error", err)
 		if files, damagedDirectory := s.config.FileSystem, s.config.Directory+damagedSuffix; pebbleguard.IsDamage(err) {
 			err = cmp.Or(files.RemoveAll(damagedDirectory), files.Rename(s.config.Directory, damagedDirectory))
@@ -84,13 +85,14 @@ func (s *Store) Run(ctx context.Context) {
 
 func (s *Store) serveTasks(ctx context.Context, guard *pebbleguard.Guard) (err error) {
 	var database *pebble.DB
+	hasDatabase, err := s.inspectDirectory()
 	for err == nil && ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case err = <-guard.Failures:
 		case current := <-s.tasks:
-			if database == nil {
-				database, err = s.openDatabase(guard, current.hasWrite)
+			if database == nil && (hasDatabase || current.hasWrite) {
+				database, err = s.openDatabase(guard)
 			}
 			if err == nil {
 				err = current.run(database)
@@ -106,10 +108,7 @@ func (s *Store) serveTasks(ctx context.Context, guard *pebbleguard.Guard) (err e
 	return err
 }
 
-func (s *Store) openDatabase(guard *pebbleguard.Guard, hasWrite bool) (*pebble.DB, error) {
-	if _, err := s.config.FileSystem.Stat(s.config.Directory); errors.Is(err, fs.ErrNotExist) && !hasWrite {
-		return nil, nil
-	}
+func (s *Store) openDatabase(guard *pebbleguard.Guard) (*pebble.DB, error) {
 	options := &pebble.Options{CacheSize: cacheSize, MemTableSize: memoryTableSize, MaxOpenFiles: maxOpenFiles}
 	// Most of the bytes are random ids and counts, and each record is a read of another block.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -118,11 +117,8 @@ func (s *Store) openDatabase(guard *pebbleguard.Guard, hasWrite bool) (*pebble.D
 
 // runTask may return before run does, if ctx ends.
 func runTask[Result any](ctx context.Context, s *Store, writes *Request, read func(*cursor) Result) (zero Result, _ error) {
-	if failure := s.failure.Load(); failure != nil {
-		return zero, fmt.Errorf("the usage store has failed: %w", *failure)
-	}
 	var result Result
-	current := task{hasWrite: len(writes.GetRecords())+len(writes.GetFloors()) > 0, result: make(chan error, 1)}
+	current := task{hasWrite: len(writes.GetRecords())+len(writes.GetFloors()) > 0}
 	current.run = func(database *pebble.DB) error {
 		if current.hasWrite {
 			if err := s.applyWrites(database, writes); err != nil {
@@ -133,16 +129,28 @@ func runTask[Result any](ctx context.Context, s *Store, writes *Request, read fu
 		result = read(reader)
 		return reader.close()
 	}
+	if err := s.submitTask(ctx, current); err != nil {
+		return zero, err
+	}
+	return result, nil
+}
+
+// submitTask returns the result of current, or earlier if ctx ends.
+func (s *Store) submitTask(ctx context.Context, current task) error {
+	if failure := s.failure.Load(); failure != nil {
+		return fmt.Errorf("the usage store has failed: %w", *failure)
+	}
+	current.result = make(chan error, 1)
 	select {
 	case s.tasks <- current:
 	case <-ctx.Done():
-		return zero, ctx.Err()
+		return ctx.Err()
 	}
 	select {
 	case err := <-current.result:
-		return result, err
+		return err
 	case <-ctx.Done():
-		return zero, ctx.Err()
+		return ctx.Err()
 	}
 }
 
@@ -156,7 +164,11 @@ func (s *Store) applyWrites(database *pebble.DB, request *Request) error {
 
 // Serve executes request, which it does not modify.
 func (s *Store) Serve(ctx context.Context, request *Request) (*Response, error) {
-	return runTask(ctx, s, request, func(c *cursor) *Response { return c.answerReads(request) })
+	return runTask(ctx, s, request, func(c *cursor) *Response {
+		response := c.answerReads(request)
+		response.IsIncomplete = !s.IsComplete() && (request.DigestsAfter != nil || c.lacksFloor(request))
+		return response
+	})
 }
 
 // An IDPage is a part of a list of ids, in ascending order.

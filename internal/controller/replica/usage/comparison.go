@@ -2,8 +2,10 @@ package usage
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/usagestore"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -27,7 +29,7 @@ func (s *Service) runComparisons(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		if s.needsComparison.Swap(false) {
+		if s.needsComparison.Swap(false) || !s.store.IsComplete() {
 			clear(comparisonTimes)
 			s.isCaughtUp.Store(false)
 		}
@@ -37,13 +39,19 @@ func (s *Service) runComparisons(ctx context.Context) {
 	}
 }
 
-// compareWithVoters reports whether the voters in comparisonTimes form a majority with this one.
-func (s *Service) compareWithVoters(ctx context.Context, comparisonTimes map[string]time.Time) (hasMajority bool) {
+// compareWithVoters reports whether the store is complete, and the voters in comparisonTimes form a majority with this one.
+func (s *Service) compareWithVoters(ctx context.Context, comparisonTimes map[string]time.Time) (isCaughtUp bool) {
 	voters, peers, comparedCount := s.Replica.Consensus().GetMembership().ListVoters(), s.Replica.Transport(), 0
+	wasComplete, completeCount := s.store.IsComplete(), 0
+	// A joining replica gets no records until it votes. One without a quorum may have an outdated membership.
+	isVoter := s.Replica.Consensus().HasQuorum() &&
+		slices.ContainsFunc(voters, func(voter consensus.Member) bool { return voter.Name == peers.Name() })
 	for _, voter := range voters {
 		if voter.Name != peers.Name() && peers.IsResponsive(voter.Name) && time.Since(comparisonTimes[voter.Name]) >= comparisonInterval {
-			if err := s.fetchMissingRecords(ctx, voter.Name); err == nil {
-				comparisonTimes[voter.Name] = time.Now()
+			if isComplete, err := s.fetchMissingRecords(ctx, voter.Name); err == nil {
+				if comparisonTimes[voter.Name] = time.Now(); isComplete {
+					completeCount++
+				}
 			} else {
 				s.Logger.Debug("cannot compare the usage", "voter", voter.Name, "error", err)
 			}
@@ -52,15 +60,21 @@ func (s *Service) compareWithVoters(ctx context.Context, comparisonTimes map[str
 			comparedCount++
 		}
 	}
-	return comparedCount > len(voters)/2
+	// After a failure of the store, it may lack what it has just fetched.
+	if !wasComplete && isVoter && !s.needsComparison.Load() && coversEveryMajority(comparedCount, completeCount, len(voters)) {
+		_ = s.store.MarkComplete(ctx) // The store logs its failure, and the next comparison repeats the call.
+	}
+	return s.store.IsComplete() && comparedCount > len(voters)/2
 }
 
-// fetchMissingRecords merges the records of each tenant whose digest differs on the voter.
-func (s *Service) fetchMissingRecords(ctx context.Context, voterName string) error {
+// fetchMissingRecords merges the records of each tenant whose digest differs on the voter. isComplete is about that voter's store.
+func (s *Service) fetchMissingRecords(ctx context.Context, voterName string) (isComplete bool, _ error) {
+	isComplete = true
 	for afterTenantID, hasMore := uint64(0), true; hasMore; {
 		var tenantIDs []uint64
 		err := runPaced(ctx, func(ctx context.Context) error {
 			page, err := s.callVoter(ctx, voterName, &usagestore.Request{DigestsAfter: &afterTenantID})
+			isComplete = isComplete && !page.GetIsIncomplete()
 			if hasMore = page.GetHasMore(); err != nil || len(page.Digests) == 0 {
 				return err
 			}
@@ -72,10 +86,10 @@ func (s *Service) fetchMissingRecords(ctx context.Context, voterName string) err
 			err = s.fetchTenants(ctx, voterName, tenantIDs)
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return isComplete, nil
 }
 
 func (s *Service) fetchTenants(ctx context.Context, voterName string, tenantIDs []uint64) (err error) {

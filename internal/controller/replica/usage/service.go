@@ -3,6 +3,7 @@
 // Invariants:
 //   - A switch's report is acknowledged only after a majority of the voters has synced it.
 //   - A read returns a total only after a majority has at least that total, so no later read on any voter gets less.
+//   - A read needs the responses of all voters, or a complete store in every majority. A new store is incomplete until its comparison.
 //   - The collector queries a bounded number of switches per second, whatever the size of the cluster.
 package usage
 
@@ -27,7 +28,7 @@ import (
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-// minorityWait is how long a read waits for the other voters once a majority has answered. One of that majority may have a new disk.
+// minorityWait is how long a read waits for the other voters once enough have answered. One of those may have a rolled-back disk.
 const minorityWait = 200 * time.Millisecond
 
 // ErrUnavailable means that no majority of the voters' stores has answered.
@@ -130,6 +131,9 @@ func (s *Service) ExportRecords(ctx context.Context, destination io.Writer) erro
 	if s.Replica.IsRelay() {
 		return nil
 	}
+	if s.IsEnabled() && !s.isCaughtUp.Load() {
+		s.Logger.Warn("the backup may lack usage records, because this voter is still fetching them")
+	}
 	err := s.store.ExportRecords(ctx, destination)
 	if errors.Is(err, usagestore.ErrUnreadable) && ctx.Err() == nil {
 		s.Logger.Warn("the backup lacks usage records", "error", err)
@@ -178,7 +182,13 @@ func (s *Service) callVoter(ctx context.Context, name string, request *usagestor
 	return response, nil
 }
 
-// callVoters returns the responses of a majority, and those that follow within extraWait. The other calls continue.
+// coversEveryMajority reports whether the responses, of which completeCount are from complete stores, have every confirmed record
+// that still exists.
+func coversEveryMajority(responseCount, completeCount, voterCount int) bool {
+	return responseCount == voterCount || completeCount >= voterCount-voterCount/2
+}
+
+// callVoters returns the responses of a majority that covers every other one, and those that follow within extraWait. The other calls continue.
 func (s *Service) callVoters(ctx context.Context, extraWait time.Duration, call func(ctx context.Context, name string) (*usagestore.Response, error)) (
 	responses []*usagestore.Response, _ error,
 ) {
@@ -201,6 +211,7 @@ func (s *Service) callVoters(ctx context.Context, extraWait time.Duration, call 
 	}
 	var errs []error
 	var deadline <-chan time.Time
+	completeCount := 0
 	for range voters {
 		select {
 		case <-ctx.Done():
@@ -210,13 +221,19 @@ func (s *Service) callVoters(ctx context.Context, extraWait time.Duration, call 
 		case current := <-results:
 			if current.err != nil {
 				errs = append(errs, current.err)
-			} else if responses = append(responses, current.response); len(responses) == len(voters)/2+1 {
+				continue
+			}
+			if responses = append(responses, current.response); !current.response.IsIncomplete {
+				completeCount++
+			}
+			if deadline == nil && len(responses) > len(voters)/2 && coversEveryMajority(len(responses), completeCount, len(voters)) {
 				deadline = time.After(extraWait)
 			}
 		}
 	}
 	if deadline == nil {
-		return nil, fmt.Errorf("%w: %d of %d voters answered: %w", ErrUnavailable, len(responses), len(voters), errors.Join(errs...))
+		return nil, fmt.Errorf("%w: %d of %d voters answered, %d with a complete store: %w",
+			ErrUnavailable, len(responses), len(voters), completeCount, errors.Join(errs...))
 	}
 	return responses, nil
 }

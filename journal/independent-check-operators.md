@@ -1,0 +1,1 @@
+# Independent check of the operators' features
