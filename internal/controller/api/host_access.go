@@ -13,18 +13,25 @@ const (
 
 // authenticateHost verifies a host token. It sets the actor of r, and limits it so that a compromised host cannot fill the log.
 func (s *server) authenticateHost(r *request, token string) error {
-	identity, err := s.Credentials.VerifyHostToken(token)
+	subject, err := s.Credentials.VerifyHostToken(token)
 	if err != nil {
 		return newProblem(intent.CodeUnauthenticated, "%v", err)
 	}
-	if !s.hostLimiter.Take(identity.ID, hostRequestRate, 1) {
-		return newProblem(codeRateLimited, "host %q exceeds its limit of %d requests per second", identity.Name, hostRequestRate)
+	if !s.hostLimiter.Take(subject.ID, hostRequestRate, 1) {
+		return newProblem(codeRateLimited, "host %q exceeds its limit of %d requests per second", subject.Name, hostRequestRate)
 	}
 	// The host may have enrolled through another replica a moment ago.
 	if err := s.waitForQuorum(r.Context(), quorumTimeout); err != nil {
 		return err
 	}
-	r.actor, err = readState(s, func(state *intent.State) (intent.Actor, error) { return state.AuthenticateHost(identity.ID) })
+	r.actor, err = readState(s, func(state *intent.State) (intent.Actor, error) {
+		if host := state.GetHostByID(subject.ID); host != nil && subject.EnrolledVersion != 0 && subject.EnrolledVersion < host.EnrolledVersion {
+			return intent.Actor{}, newProblem(intent.CodeUnauthenticated,
+				"host %q was enrolled again or changed its address in version %d, but this certificate is from version %d: enroll this machine again",
+				host.Name, host.EnrolledVersion, subject.EnrolledVersion)
+		}
+		return state.AuthenticateHost(subject.ID)
+	})
 	r.consistency = checkedAtCommit // The state is confirmed, and no route may answer a host without a quorum.
 	return err
 }

@@ -76,3 +76,24 @@ func TestHostIsRateLimited(t *testing.T) {
 		require.InDelta(t, 3000, acceptedCount, 500)
 	})
 }
+
+// The watcher of a former machine that boots again would release the ports of its successor's guests.
+func TestFormerMachineOfAHostCannotUnbindItsPorts(t *testing.T) {
+	testutil.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.commit(client.Operation{Type: client.OperationPortGrant, Tenant: "acme", Name: "acme-port", Hosts: []string{hostName}})
+		unbind := client.Operation{Type: client.OperationPortUnbind, Tenant: "acme", Name: "acme-port"}
+		first := f.NewClient(f.signHostToken(hostName, time.Now()))
+		second := f.NewClient(f.signHostToken(hostName, time.Now()))
+		_, err := first.Commit(t.Context(), unbind)
+		requireProblem(t, err, "unauthenticated")
+
+		f.commit(client.Operation{
+			Type: client.OperationHostUpdate, Name: hostName, TunnelAddress: f.Loopback.GetAddress(103).String(), FormerMachineStopped: true,
+		})
+		_, err = second.Commit(t.Context(), unbind)
+		requireProblem(t, err, "unauthenticated")
+		_, err = f.NewClient(f.signHostToken(hostName, time.Now())).Commit(t.Context(), unbind)
+		require.NoError(t, err)
+	})
+}

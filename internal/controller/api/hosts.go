@@ -120,7 +120,7 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	if err != nil {
 		return enrollment, err
 	}
-	subject.ID = host.ID
+	subject.ID, subject.EnrolledVersion = host.ID, committed.Version
 	certificate, err := s.Replica.GetAuthority().SignRequest(signingRequest, subject)
 	if err != nil {
 		return enrollment, err

@@ -199,14 +199,17 @@ func (r *Replica) getTrackerName(replicaName string) string {
 }
 
 func (s targetSource) RenewCertificate(ctx context.Context, host pki.Identity, requestPEM []byte) ([]byte, error) {
+	subject := pki.Subject{Identity: host, Lifetime: s.config.CertificateLifetime}
 	err := s.Read(ctx, func(state *intent.State) error {
-		if state.GetHostByID(host.ID) == nil {
+		registered := state.GetHostByID(host.ID)
+		if registered == nil {
 			return fmt.Errorf("%w: id=%d", ErrUnknownHost, host.ID)
 		}
+		subject.EnrolledVersion = max(registered.CreatedVersion, registered.EnrolledVersion)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return s.GetAuthority().SignRequest(requestPEM, pki.Subject{Identity: host, Lifetime: s.config.CertificateLifetime})
+	return s.GetAuthority().SignRequest(requestPEM, subject)
 }

@@ -52,6 +52,8 @@ type Subject struct {
 	Addresses []string
 	// Lifetime is DefaultLifetime if 0.
 	Lifetime time.Duration
+	// EnrolledVersion is optional. It is that of a host's latest enrollment, and tells its machines apart.
+	EnrolledVersion uint64
 }
 
 // NewAuthority generates the authority of a new cluster.
@@ -244,6 +246,9 @@ func (subject Subject) buildTemplate() *x509.Certificate {
 	template.URIs = []*url.URL{subject.formatURI()}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	if subject.EnrolledVersion != 0 {
+		template.Subject.OrganizationalUnit = []string{fmt.Sprintf(enrollmentFormat, subject.EnrolledVersion)}
+	}
 	if subject.Role != RoleReplica {
 		return template
 	}

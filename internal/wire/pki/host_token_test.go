@@ -24,9 +24,9 @@ func FuzzVerifyHostToken(f *testing.F) {
 	credentials := newHostCredentials(f)
 	token, err := credentials.NewHostToken(time.Now())
 	require.NoError(f, err)
-	identity, err := credentials.VerifyHostToken(token)
+	subject, err := credentials.VerifyHostToken(token)
 	require.NoError(f, err)
-	require.Equal(f, credentials.Identity(), identity)
+	require.Equal(f, credentials.Identity(), subject.Identity)
 
 	otherCluster := newHostCredentials(f)
 	f.Add(token)
