@@ -40,4 +40,4 @@ One run each. The first two ran on 16 CPUs of a busy machine, without steal, and
 At 30,000 hosts, a run with the mistaken permit failed at 22% steal. Another, without it, timed out on a VM that waited for its host's CPUs for 38% of the time that it asked for them.
 A third, `region-cold-start+24s` at commit 639b710d with about 1% steal, was stopped before its check had ended. 14 s after the restart, 24,000 changes were unfinished, and 4 s later
 none were. So it would have missed the 2 s bound too. A replica commits about 22,000 changes a second, so that bound allows an outage of at most 9 s even on an idle machine.
-The next experiment is to give the handshakes fewer processors while a replica loads.
+[A later entry](reconnection-storms.md) continues this.
