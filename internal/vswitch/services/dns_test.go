@@ -111,6 +111,28 @@ func TestOutsideNamesNeedAResolverAndTheEgressRules(t *testing.T) {
 	require.Equal(t, "NOERROR 192.0.2.80", summarizeReply(f.exchangeQuery(redGuest, request)))
 }
 
+func TestRuleForTheOwnNetworkAllowsNoOutsideName(t *testing.T) {
+	f := newFixture(t, Options{Resolvers: []netip.AddrPort{startResolver(t, answerWithAddress)}})
+	for _, step := range []struct {
+		priority         uint16
+		action           flowtable.Action
+		prefix, expected string
+	}{
+		{90, flowtable.Allow, "10.0.0.0/24", "NOERROR 192.0.2.80"}, // The default action decides.
+		{10, flowtable.Deny, "0.0.0.0/0", "REFUSED"},
+		{20, flowtable.Allow, "10.0.0.0/8", "REFUSED"},
+		{30, flowtable.Allow, "10.0.0.1/32", "NOERROR 192.0.2.80"},
+		{40, flowtable.Deny, "10.0.0.0/16", "REFUSED"},
+		{50, flowtable.Allow, "0.0.0.0/0", "NOERROR 192.0.2.80"},
+	} {
+		f.putEntries(1, flowtable.Rule{
+			ID: uint64(step.priority), Direction: flowtable.Egress, Priority: step.priority, Action: step.action,
+			Family: flowtable.IPv4, RemoteCIDR: netip.MustParsePrefix(step.prefix),
+		}.Encode())
+		require.Equal(t, step.expected, summarizeReply(f.exchangeQuery(redGuest, newQuery("www.example.", dns.TypeA))), step)
+	}
+}
+
 func TestResolverGetsOnlyTheQuestion(t *testing.T) {
 	requests := make(chan *dns.Msg, 8)
 	misdirected := startResolver(t, func(writer dns.ResponseWriter, request *dns.Msg) {

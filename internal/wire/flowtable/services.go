@@ -36,12 +36,27 @@ func (f *Flow) SelectService(source *Endpoint) Service {
 }
 
 // AllowsOutsideNames reports whether the egress rules of source allow UDP to DNSPort of gatewayIP, as an outside address.
-// A forwarded query carries data to the outside, so a port that may send nothing there must not cause one.
+// A forwarded query carries data to the outside, so a port that may send nothing there must not cause one. An allow rule for a
+// range of addresses, such as the network's CIDR, is therefore skipped: it includes gatewayIP, but does not open the outside.
 func (t *Table) AllowsOutsideNames(source *Endpoint, gatewayIP netip.Addr) bool {
+	installed, found := t.segments.Get(source.NetworkID)
+	if !found {
+		return false
+	}
 	var queries policyQueries
 	defer queries.release()
 	forward, _ := queries.build(&Flow{DestinationIP: gatewayIP, Protocol: protocolUDP, DestinationPort: DNSPort}, &Decision{Source: *source})
-	return t.classify(Egress, &forward[Egress], new(int)).Action == Allow
+	for _, current := range installed.classifiers[Egress].chunks {
+		for index := range current.rules {
+			rule := &current.rules[index]
+			addresses := rule.bounds[addressField]
+			isSkipped := rule.action == Allow && addresses != unbounded && addresses.lower != addresses.upper
+			if !isSkipped && rule.containsFields(&forward[Egress]) && rule.selects(&forward[Egress]) {
+				return rule.action == Allow
+			}
+		}
+	}
+	return true
 }
 
 // GetGuestMTU returns the MTU that DHCP announces if the underlay permits maxMTU.
