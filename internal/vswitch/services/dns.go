@@ -79,11 +79,11 @@ func (s *Server) answerQuery(q *query, encoded []byte) (forward func()) {
 		switch {
 		case len(s.config.Resolvers) == 0 || !table.AllowsOutsideNames(&port, q.tuple.DestinationIP.ToAddr()):
 			reply.Rcode = dns.RcodeRefused
-		case int(q.client.forwardedCount.Add(1)) > s.getSocketLimit(maxForwardedCount):
+		case int(q.client.forwardedCount.Add(1)) > s.sockets.getLimit(q.client, maxForwardedCount):
 			q.client.forwardedCount.Add(-1)
 			reply.Rcode = dns.RcodeServerFailure
 		default:
-			s.socketCount.Add(1)
+			s.sockets.addSockets(q.client, 1)
 			return func() { s.forwardQuery(q) }
 		}
 	}
@@ -93,7 +93,7 @@ func (s *Server) answerQuery(q *query, encoded []byte) (forward func()) {
 
 func (s *Server) forwardQuery(q *query) {
 	defer q.client.forwardedCount.Add(-1) // A blocked write keeps the slot.
-	defer s.socketCount.Add(-1)
+	defer s.sockets.addSockets(q.client, -1)
 	s.counters.dnsForwarded.Add(1)
 	s.completeQuery(q, s.resolver.resolveQuestion(&q.message, q.tuple.Protocol == packet.ProtocolTCP))
 }

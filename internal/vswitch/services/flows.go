@@ -128,13 +128,13 @@ func (s *Server) findFlow(c *client, r *request) (*flow, *namespace) {
 		s.removeFlow(created)
 	})
 	c.flows, s.stack.flows[created.privateAddress] = append(c.flows, created), created
-	s.socketCount.Add(1)
+	s.sockets.addSockets(c, 1)
 	return created, s.stack.namespace
 }
 
 // reserveFlow removes the oldest finished flows until c may have another one. It requires the mutex of the stack.
 func (s *Server) reserveFlow(c *client) bool {
-	for limit := s.getSocketLimit(maxConnectionCount); len(c.flows) >= limit; {
+	for limit := s.sockets.getLimit(c, maxConnectionCount); len(c.flows) >= limit; {
 		index := slices.IndexFunc(c.flows, (*flow).isFinished)
 		if index < 0 {
 			return false
@@ -152,7 +152,7 @@ func (s *Server) removeFlow(removed *flow) {
 	delete(s.stack.flows, removed.privateAddress)
 	removed.client.flows = slices.DeleteFunc(removed.client.flows, func(f *flow) bool { return f == removed })
 	removed.timer.Stop()
-	s.socketCount.Add(-1)
+	s.sockets.addSockets(removed.client, -1)
 	if removed.socket != nil {
 		go abortSocket(removed.socket) // Close waits for a pending read.
 	}

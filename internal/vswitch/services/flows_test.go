@@ -46,13 +46,28 @@ func TestFlowsAreLimitedPerPortAndNeverShareAnAddress(t *testing.T) {
 		time.Sleep(flowGracePeriod)
 		synctest.Wait()
 		require.Empty(t, f.stack.flows)
-		require.Zero(t, f.socketCount.Load())
+		require.Zero(t, f.sockets.totalCount)
+		require.Empty(t, f.sockets.byTenantID)
+	})
+}
 
-		f.socketCount.Store(scarceSocketCount + 1)
-		for sourcePort := range layers.TCPPort(minSocketCount) {
-			requireNewFlow(redGuest, layers.TCP{SrcPort: sourcePort, SYN: true})
+func TestOnlyTheTenantThatExhaustsTheSocketsIsLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, Options{})
+		f.stack.setNamespace(new(namespace), nil)
+		openFlows := func(port flowtable.Port) (flowCount int) {
+			for f.findSegmentFlow(port, layers.TCP{SrcPort: layers.TCPPort(flowCount), SYN: true}) != nil {
+				flowCount++
+			}
+			return flowCount
 		}
-		require.Nil(t, f.findSegmentFlow(redGuest, layers.TCP{SrcPort: 999, SYN: true}))
+		for index := range scarceSocketCount/maxConnectionCount + 1 {
+			port := newNamedPort(uint64(100+index), netip.AddrFrom4([4]byte{10, 0, byte(1 + index>>8), byte(index)}).String(), "")
+			f.putEntries(1, port.Encode())
+			openFlows(port)
+		}
+		require.Equal(t, minSocketCount, openFlows(redGuest))
+		require.Equal(t, maxConnectionCount, openFlows(blueGuest))
 	})
 }
 

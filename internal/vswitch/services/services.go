@@ -32,9 +32,6 @@ const (
 	requestCostPerSecond, requestCostBurst = 1000, 2000
 	dnsQueryCost, metadataRequestCost      = 1, 20
 	maxConnectionCount, maxForwardedCount  = 16, 64
-
-	// While the switch has more than scarceSocketCount sockets for guests, minSocketCount replaces each of the last two limits.
-	scarceSocketCount, minSocketCount = 4096, 2
 )
 
 // Options are the operator's settings.
@@ -65,8 +62,7 @@ type Server struct {
 	resolver resolver
 	stack    tcpStack
 	counters struct{ dnsQueries, dnsInvalid, dnsForwarded, dnsRefused, dnsFailed, metadataRequests, metadataFailed, lostReplies atomic.Uint64 }
-	// socketCount counts the connections and the forwarded queries of all clients.
-	socketCount atomic.Int32
+	sockets  socketCounts
 	// fileReadSlots bounds the threads that a stalled disk can block.
 	fileReadSlots chan struct{}
 	readErrorLog  rate.Sometimes
@@ -80,7 +76,7 @@ type Server struct {
 
 // A client is the state of one port that has used a service.
 type client struct {
-	portID                      uint64
+	portID, tenantID            uint64
 	packets, segments, requests *rate.Limiter
 	forwardedCount              atomic.Int32
 	// flows is guarded by the mutex of tcpStack.
@@ -111,6 +107,7 @@ func (r *request) getReplyAddresses() packet.Addresses {
 func New(config Config) *Server {
 	return &Server{
 		config: config, resolver: resolver{addresses: config.Resolvers}, stack: newTCPStack(),
+		sockets:       socketCounts{byTenantID: make(map[uint64]int)},
 		fileReadSlots: make(chan struct{}, maxFileReadCount), clients: make(map[uint64]*client),
 		readErrorLog: rate.Sometimes{Interval: time.Minute},
 	}
@@ -162,8 +159,10 @@ func (s *Server) getClient(portID uint64) *client {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.clients[portID] == nil {
+		table := s.config.GetTable()
+		port, _ := table.GetLocalEndpoint(portID)
 		s.clients[portID] = &client{
-			portID: portID, packets: rate.NewLimiter(packetsPerSecond, packetBurst),
+			portID: portID, tenantID: table.GetTenantID(port.NetworkID), packets: rate.NewLimiter(packetsPerSecond, packetBurst),
 			segments: rate.NewLimiter(segmentsPerSecond, segmentBurst), requests: rate.NewLimiter(requestCostPerSecond, requestCostBurst),
 		}
 	}
@@ -208,14 +207,6 @@ func (s *Server) sendFrame(c *client, frame []byte) {
 	if s.isStopped || !s.config.SendFrame(c.portID, frame) {
 		s.counters.lostReplies.Add(1)
 	}
-}
-
-// getSocketLimit returns the number of sockets that one port may have for a purpose whose usual limit is maxCount.
-func (s *Server) getSocketLimit(maxCount int) int {
-	if s.socketCount.Load() > scarceSocketCount {
-		return minSocketCount
-	}
-	return maxCount
 }
 
 // AddCounters stores the totals since New in counters.
