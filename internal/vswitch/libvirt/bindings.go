@@ -162,9 +162,9 @@ func (s *session) awaitSwitch(ctx context.Context, version uint64, hostName stri
 // port that needs nothing by its record.
 func (h *Host) reconcile(ctx context.Context, r *record, isForced bool) error {
 	if !h.isActive(r.Port.ID) {
-		isKept := h.resumesAtBoot(r.DomainName)
+		isKept := !r.IsDetached && h.resumesAtBoot(r.DomainName)
 		// Outside the operation release, a status file means that the domain runs although its marker was lost.
-		if !isForced && (isKept && r.State == stateBound || h.hasFile(statusDirectory, r.DomainName+".xml")) {
+		if !isForced && !r.IsDetached && (isKept && r.State == stateBound || h.hasFile(statusDirectory, r.DomainName+".xml")) {
 			return nil
 		}
 		return h.runSession(ctx, r, func(s *session, port *client.Port) error { return s.release(ctx, port, isKept) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,7 +35,11 @@ func (h *Host) RunHook(ctx context.Context, operation string, domainXML io.Reade
 	case "migrate":
 		return errors.Join(err, h.lockPorts(ctx, domain, func(port domainxml.Port, _ *record) error { return h.setMarker(port.ID, incomingMarker) }))
 	case "prepare":
-		return errors.Join(err, h.lockPorts(ctx, domain, func(port domainxml.Port, r *record) error { return h.preparePort(ctx, domain, port, r) }))
+		err = errors.Join(err, h.lockPorts(ctx, domain, func(port domainxml.Port, r *record) error { return h.preparePort(ctx, domain, port, r) }))
+		if err != nil {
+			return err
+		}
+		err = h.detachFormerPorts(ctx, domain)
 	case "reconnect", "attach": // libvirt kills the domain after a failure.
 		err = errors.Join(err, h.lockPorts(ctx, domain, func(port domainxml.Port, r *record) error {
 			_, err := h.claimPort(domain, port, r, stateMigrating)
@@ -113,11 +118,33 @@ func (h *Host) preparePort(ctx context.Context, domain domainxml.Domain, port do
 	return nil
 }
 
-// releaseDomain goes by the records, because the domain's metadata may have changed since its start.
+// detachFormerPorts lets the watcher release the ports that the domain had at an earlier start, and no longer has.
+func (h *Host) detachFormerPorts(ctx context.Context, domain domainxml.Domain) error {
+	return h.lockRecords(ctx, domain.UUID, domain.Ports, func(r *record) error {
+		r.IsDetached = true
+		return errors.Join(h.GuestData.Delete(r.Port.ID), h.writeRecord(r))
+	})
+}
+
+// releaseDomain goes by the records, because the domain's metadata may have changed since its start. It deletes the guest's data
+// even if the port stays bound, because the next start stores it again.
 func (h *Host) releaseDomain(ctx context.Context, domainUUID string) error {
+	return h.lockRecords(ctx, domainUUID, nil, func(r *record) error {
+		if err := removeIfPresent(h.getMarkerPath(r.Port.ID, activeMarker)); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, optionalTimeout)
+		defer cancel()
+		return errors.Join(h.GuestData.Delete(r.Port.ID), h.reconcile(ctx, r, true))
+	})
+}
+
+// lockRecords calls use with each record of a domain, except those of skippedPorts.
+func (h *Host) lockRecords(ctx context.Context, domainUUID string, skippedPorts []domainxml.Port, use func(*record) error) error {
 	var group errgroup.Group
 	for _, portID := range h.listPortIDs() {
-		if r, _ := h.readRecord(portID); r == nil || r.DomainUUID != domainUUID { // The watcher reports a damaged record.
+		isSkipped := slices.ContainsFunc(skippedPorts, func(port domainxml.Port) bool { return port.ID == portID })
+		if r, _ := h.readRecord(portID); isSkipped || r == nil || r.DomainUUID != domainUUID { // The watcher reports a damaged record.
 			continue
 		}
 		group.Go(func() error {
@@ -125,12 +152,7 @@ func (h *Host) releaseDomain(ctx context.Context, domainUUID string) error {
 				if r == nil || r.DomainUUID != domainUUID {
 					return nil
 				}
-				if err := removeIfPresent(h.getMarkerPath(portID, activeMarker)); err != nil {
-					return err
-				}
-				ctx, cancel := context.WithTimeout(ctx, optionalTimeout)
-				defer cancel()
-				return h.reconcile(ctx, r, true)
+				return use(r)
 			})
 		})
 	}

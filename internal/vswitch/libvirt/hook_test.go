@@ -78,6 +78,29 @@ func TestDomainThatResumesAtBootNeedsNoController(t *testing.T) {
 	}
 }
 
+func TestStoppedDomainLeavesNoDataOnItsBoundPort(t *testing.T) {
+	f := newFixture(t)
+	f.source.writeFile(autostartDirectory, "vm.xml", "")
+	require.NoError(t, f.source.start())
+	f.source.isOffline.Store(true)
+	f.source.stop()
+	require.False(t, f.source.hasGuestData())
+	require.NoError(t, f.source.start())
+	require.True(t, f.source.hasGuestData())
+}
+
+func TestPortThatAnAutostartDomainNoLongerHasIsReleased(t *testing.T) {
+	f := newFixture(t)
+	f.source.writeFile(autostartDirectory, "vm.xml", "")
+	require.NoError(t, f.source.start())
+	f.source.crash()
+	require.NoError(t, f.source.RunHook(t.Context(), "prepare", strings.NewReader("<domain><name>vm</name><uuid>uuid-vm</uuid></domain>")))
+	f.source.setJob("none")
+	require.True(t, f.source.runWatcherPass())
+	require.Empty(t, f.readBindings())
+	require.False(t, f.source.hasGuestData())
+}
+
 func TestPortThatAnOrchestratorHasBoundNeedsNoGrantAndNoController(t *testing.T) {
 	f := newFixture(t)
 	f.grant()

@@ -36,6 +36,8 @@ type record struct {
 	DomainName    string         `json:"domain_name"`
 	DomainUUID    string         `json:"domain_uuid"`
 	State         bindingState   `json:"state"`
+	// IsDetached means that the domain has since started without the port, which it then keeps neither at boot nor while it runs.
+	IsDetached bool `json:"is_detached,omitzero"`
 	// RetentionTime is the time until which an unanswered request may still bind the port.
 	RetentionTime time.Time `json:"retention_time,omitzero"`
 }
