@@ -241,4 +241,13 @@ func TestTenantsCountsRevealNoPortOfAPeer(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, hits.Items, expectedCount)
 	}
+
+	f.enforceOperations(client.Operation{Type: client.OperationPeeringDelete, Tenant: "red", A: "red/main", B: "blue/main"})
+	status, err := tenant.GetPortStatus(t.Context(), "red", "prober")
+	require.NoError(t, err)
+	require.NotRegexp(t, "egress|no_destination", fmt.Sprint(status))
+	require.EqualValues(t, 2, status.Drops["not_accepted"])
+	status, err = f.Client.GetPortStatus(t.Context(), "red", "prober")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, status.Drops["egress_denied"])
 }

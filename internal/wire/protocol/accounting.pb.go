@@ -177,8 +177,10 @@ type PortReport struct {
 	LastDenial *Denial `protobuf:"bytes,8,opt,name=last_denial,json=lastDenial,proto3" json:"last_denial,omitempty"`
 	// The packets that the flow log could not record.
 	UnloggedPacketCount uint64 `protobuf:"varint,9,opt,name=unlogged_packet_count,json=unloggedPacketCount,proto3" json:"unlogged_packet_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if the port's network was peered with another tenant's at any of the drops, whose reasons can then tell which ports that has.
+	DropsRevealPeer bool `protobuf:"varint,10,opt,name=drops_reveal_peer,json=dropsRevealPeer,proto3" json:"drops_reveal_peer,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PortReport) Reset() {
@@ -272,6 +274,13 @@ func (x *PortReport) GetUnloggedPacketCount() uint64 {
 		return x.UnloggedPacketCount
 	}
 	return 0
+}
+
+func (x *PortReport) GetDropsRevealPeer() bool {
+	if x != nil {
+		return x.DropsRevealPeer
+	}
+	return false
 }
 
 type DropCount struct {
@@ -674,7 +683,7 @@ const file_internal_wire_protocol_accounting_proto_rawDesc = "" +
 	"\x16outside_received_bytes\x18\x06 \x01(\x04R\x14outsideReceivedBytes\"U\n" +
 	"\vUsageReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
-	"\arecords\x18\x02 \x03(\v2\x1c.fabric.protocol.UsageRecordR\arecords\"\xea\x02\n" +
+	"\arecords\x18\x02 \x03(\v2\x1c.fabric.protocol.UsageRecordR\arecords\"\x96\x03\n" +
 	"\n" +
 	"PortReport\x12\x19\n" +
 	"\bis_bound\x18\x01 \x01(\bR\aisBound\x12\x1d\n" +
@@ -689,7 +698,9 @@ const file_internal_wire_protocol_accounting_proto_rawDesc = "" +
 	"\x05drops\x18\a \x03(\v2\x1a.fabric.protocol.DropCountR\x05drops\x128\n" +
 	"\vlast_denial\x18\b \x01(\v2\x17.fabric.protocol.DenialR\n" +
 	"lastDenial\x122\n" +
-	"\x15unlogged_packet_count\x18\t \x01(\x04R\x13unloggedPacketCount\"q\n" +
+	"\x15unlogged_packet_count\x18\t \x01(\x04R\x13unloggedPacketCount\x12*\n" +
+	"\x11drops_reveal_peer\x18\n" +
+	" \x01(\bR\x0fdropsRevealPeer\"q\n" +
 	"\tDropCount\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12!\n" +
 	"\fpacket_count\x18\x02 \x01(\x04R\vpacketCount\x12)\n" +

@@ -164,6 +164,16 @@ func (m *PortReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DropsRevealPeer {
+		i--
+		if m.DropsRevealPeer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.UnloggedPacketCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnloggedPacketCount))
 		i--
@@ -693,6 +703,9 @@ func (m *PortReport) SizeVT() (n int) {
 	}
 	if m.UnloggedPacketCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnloggedPacketCount))
+	}
+	if m.DropsRevealPeer {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1339,6 +1352,26 @@ func (m *PortReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropsRevealPeer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropsRevealPeer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

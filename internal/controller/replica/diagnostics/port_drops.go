@@ -69,6 +69,7 @@ func (s *portSubject) getVisibleReason(reason string) string {
 
 // addDrops adds the drops of report to status, and one problem for each recent reason, the latest first.
 func (s *portSubject) addDrops(status *client.PortStatus, report *protocol.PortReport) {
+	s.hasHiddenPeer = s.hasHiddenPeer || s.actor.IsTenant() && report.DropsRevealPeer
 	for _, drops := range report.Drops {
 		status.Drops[s.getVisibleReason(drops.Reason)] += drops.PacketCount
 	}

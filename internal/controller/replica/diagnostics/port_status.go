@@ -35,7 +35,7 @@ type portSubject struct {
 	spanHostIDs []uint64
 	// networkNames has tenant/network for the port's network and those of its peers that the actor can read.
 	networkNames map[uint64]string
-	// hasHiddenPeer is set if the network is peered with one that the actor cannot read.
+	// hasHiddenPeer is set if the network is peered with one that the actor cannot read, or was so at one of the port's drops.
 	hasHiddenPeer bool
 }
 

@@ -48,6 +48,9 @@ type portCounts struct {
 	sentBytes, receivedBytes uint64
 	drops                    []dropCount
 	lastDenial               denial
+	// dropsRevealPeer is as in protocol.PortReport. checkedRevision is that of the last table that was examined for it.
+	dropsRevealPeer bool
+	checkedRevision uint64
 	// usage is nil until the port's first billable packet.
 	usage *usageRecord
 }
@@ -180,6 +183,10 @@ func (l *Ledger) addDrops(drops portDrops, table *flowtable.Table, now time.Dura
 		}
 		port = l.getPort(drops.portID)
 	}
+	if !port.dropsRevealPeer && port.checkedRevision != table.Revision() {
+		endpoint, _ := table.GetLocalEndpoint(drops.portID)
+		port.dropsRevealPeer, port.checkedRevision = table.HasForeignPeer(endpoint.NetworkID), table.Revision()
+	}
 	index := slices.IndexFunc(port.drops, func(known dropCount) bool { return known.reason == drops.reason })
 	if index < 0 {
 		index, port.drops = len(port.drops), append(port.drops, dropCount{reason: drops.reason})
@@ -238,7 +245,7 @@ func (l *Ledger) ReportPort(table *flowtable.Table, portID uint64, report *proto
 	if port == nil {
 		return
 	}
-	report.SentBytes, report.ReceivedBytes = port.sentBytes, port.receivedBytes
+	report.SentBytes, report.ReceivedBytes, report.DropsRevealPeer = port.sentBytes, port.receivedBytes, port.dropsRevealPeer
 	for _, drops := range port.drops {
 		report.Drops = append(report.Drops, &protocol.DropCount{
 			Reason: l.config.DropNames[drops.reason], PacketCount: drops.Packets, AgeMilliseconds: l.getAge(drops.lastTime),
