@@ -235,12 +235,15 @@ func (s *server) getRuleHits(r *request) (client.NetworkRuleHits, error) {
 	if err != nil {
 		return client.NetworkRuleHits{}, err
 	}
-	cost := costPerTrace
-	if !s.RuleHits.IsCached(network.ID) {
-		cost += time.Duration(spanSize) * costPerSurveyedHost
-	}
-	if err := s.chargeInAdvance(r, cost); err != nil {
+	if err := s.chargeInAdvance(r, costPerTrace); err != nil {
 		return client.NetworkRuleHits{}, err
+	}
+	if !s.RuleHits.IsCached(network.ID) {
+		// Admission by its own estimate makes a wide survey bulk work, for which the tenant's small reads do not wait.
+		if err := s.beginWork(r, time.Duration(spanSize)*costPerSurveyedHost); err != nil {
+			return client.NetworkRuleHits{}, err
+		}
+		s.finishWork(r, 0)
 	}
 	hits, err := s.RuleHits.CountHits(r.Context(), r.actor, network.ID)
 	return hits, cmp.Or(s.checkToken(r), err)
