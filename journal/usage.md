@@ -61,6 +61,9 @@ That is about one echoed datagram, so a kill probably came between its delivery 
 Two million rules times their hosts are too many records to store, so a read asks the span. Its result is reused for 1 ms per host, which bounds the queries for one network
 to 1,000 a second. An egress rule matches only a packet that has a destination, so its count told a tenant which addresses of a peer exist. Those hits are counted apart.
 
+A survey of 16,000 hosts took 327 ms, but the next read took 1,204. Admission charges the survey 400 ms, and a simulation of the queue gave the same 1.2 s for an operator's next read.
+As bulk work it no longer delays small reads there, but large ones still wait. A charge of 80 ms would remove that too. I kept the charge, because I have not measured what a survey costs the replicas.
+
 ## Flow logs
 
 A queue of events would need a record for each packet, or state in connection tracking. The log instead keeps each flow for a minute, and that table is also its queue:
