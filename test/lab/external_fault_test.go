@@ -35,7 +35,7 @@ func (run shardedRun) setPartition(t *testing.T, isolatedShards []int, isActive 
 }
 
 // Shards 1 to 3 have the voters, of which the first leads. Shards 4 and 5 have the switches.
-func TestExternalFaultExcusesOnlyWhatItDeclares(t *testing.T) {
+func TestExternalFaultExemptsOnlyWhatItDeclares(t *testing.T) {
 	t.Parallel()
 	workloadDirectory := t.TempDir()
 	runLab(t, "generate", "reference", "--scale", "0.005", "--change-rate", "20", "--packet-rate", "2000", "--duration", "10s",

@@ -14,14 +14,14 @@ func (r *reverter) isLocked(port *client.Port) bool {
 
 // selectPorts keeps every current port, with its host. It also selects the virtual IPs, which compete for the same addresses.
 func (r *reverter) selectPorts() {
-	past, current := portKind.index(&r.desired), portKind.index(&r.current)
+	past, current := portKind.indexByName(&r.desired), portKind.indexByName(&r.current)
 	var ports []client.Port
 	for _, existing := range r.current.Ports {
 		switch earlier := past[existing.Name]; {
 		case earlier == nil:
-			r.exclude(portKind.name, existing.Name, "it was created later")
+			r.reportUnreverted(portKind.name, existing.Name, "it was created later")
 		case earlier.Network != existing.Network || r.foreignNetworks[existing.Network]:
-			r.exclude(portKind.name, existing.Name, "it was created again in another network")
+			r.reportUnreverted(portKind.name, existing.Name, "it was created again in another network")
 		default:
 			existing = r.revertPort(*earlier, &existing)
 		}
@@ -31,7 +31,7 @@ func (r *reverter) selectPorts() {
 		switch {
 		case current[deleted.Name] != nil || r.foreignNetworks[deleted.Network]:
 		case deleted.Suspended:
-			r.exclude(portKind.name, deleted.Name, "it is not created again, because it was suspended")
+			r.reportUnreverted(portKind.name, deleted.Name, "it is not created again, because it was suspended")
 		default:
 			ports = append(ports, r.revertPort(deleted, nil))
 		}
@@ -48,25 +48,25 @@ func (r *reverter) revertPort(past client.Port, existing *client.Port) client.Po
 	switch {
 	case past.Host == current.Host:
 	case current.Host == "":
-		r.exclude(portKind.name, past.Name, "it is not bound to its former host %q", past.Host)
+		r.reportUnreverted(portKind.name, past.Name, "it is not bound to its former host %q", past.Host)
 	default:
-		r.exclude(portKind.name, past.Name, "it stays on host %q", current.Host)
+		r.reportUnreverted(portKind.name, past.Name, "it stays on host %q", current.Host)
 	}
-	r.excludeSuspension(portKind.name, past.Name, past.Suspended, current.Suspended)
+	r.reportSuspension(portKind.name, past.Name, past.Suspended, current.Suspended)
 	past.Host, past.Limits = current.Host, new(getLimits(&past))
 	if client.IsTenantRole(r.role) && getLimits(&past) != getLimits(current) {
-		r.exclude(portKind.name, past.Name, "a tenant cannot change its limits")
+		r.reportUnreverted(portKind.name, past.Name, "a tenant cannot change its limits")
 		past.Limits = current.Limits
 	}
 	if existing == nil {
 		return past
 	}
 	if past.ID != current.ID && past.MAC != current.MAC {
-		r.exclude(portKind.name, past.Name, "it was created again, and keeps the MAC that its guest uses")
+		r.reportUnreverted(portKind.name, past.Name, "it was created again, and keeps the MAC that its guest uses")
 		past.MAC = current.MAC
 	}
 	if r.isLocked(current) && !slices.Equal(listAddresses(&past), listAddresses(current)) {
-		r.exclude(portKind.name, past.Name, "it keeps its addresses while it is suspended")
+		r.reportUnreverted(portKind.name, past.Name, "it keeps its addresses while it is suspended")
 		copyAddresses(&past, current)
 	}
 	return past
@@ -108,10 +108,10 @@ func (r *reverter) resolveAddressConflicts(current map[string]*client.Port) (has
 		case owner == "":
 		case current[port.Name] == nil:
 			r.exclusions = slices.DeleteFunc(r.exclusions, func(e Exclusion) bool { return e.Kind == portKind.name && e.Name == port.Name })
-			r.exclude(portKind.name, port.Name, "it is not created again, because port %q has its address %s", owner, address)
+			r.reportUnreverted(portKind.name, port.Name, "it is not created again, because port %q has its address %s", owner, address)
 			continue
 		default:
-			r.exclude(portKind.name, port.Name, "it keeps its addresses, because port %q has its former address %s", owner, address)
+			r.reportUnreverted(portKind.name, port.Name, "it keeps its addresses, because port %q has its former address %s", owner, address)
 			copyAddresses(&port, current[port.Name])
 			hasYielded = true
 		}
@@ -121,7 +121,7 @@ func (r *reverter) resolveAddressConflicts(current map[string]*client.Port) (has
 	r.desired.VirtualIPs = slices.DeleteFunc(r.desired.VirtualIPs, func(virtualIP client.VirtualIP) bool {
 		address, owner := findConflict(virtualIP.Network, "", virtualIP.IP)
 		if owner != "" {
-			r.exclude(virtualIPKind.name, virtualIP.Name, "it is not restored, because port %q has its address %s", owner, address)
+			r.reportUnreverted(virtualIPKind.name, virtualIP.Name, "it is not restored, because port %q has its address %s", owner, address)
 		}
 		return owner != ""
 	})

@@ -38,21 +38,21 @@ func newReverter(past, current client.Policy, role string, rejections map[resour
 		deletions: Plan{Changes: []Change{}}, exclusions: []Exclusion{}, rejections: rejections, foreignNetworks: map[string]bool{},
 	}
 	if past.Tenant.Quota != current.Tenant.Quota {
-		r.exclude("tenant", "", "its quota is no part of its policy")
+		r.reportUnreverted("tenant", "", "its quota is no part of its policy")
 	}
-	r.excludeSuspension("tenant", "", past.Tenant.Suspended, current.Tenant.Suspended)
+	r.reportSuspension("tenant", "", past.Tenant.Suspended, current.Tenant.Suspended)
 	return r
 }
 
-func (r *reverter) exclude(kindName, name, format string, arguments ...any) {
+func (r *reverter) reportUnreverted(kindName, name, format string, arguments ...any) {
 	r.exclusions = append(r.exclusions, Exclusion{kindName, name, fmt.Sprintf(format, arguments...)})
 }
 
-func (r *reverter) excludeSuspension(kindName, name string, wasSuspended, isSuspended bool) {
+func (r *reverter) reportSuspension(kindName, name string, wasSuspended, isSuspended bool) {
 	if isSuspended && !wasSuspended {
-		r.exclude(kindName, name, "it stays suspended")
+		r.reportUnreverted(kindName, name, "it stays suspended")
 	} else if wasSuspended && !isSuspended {
-		r.exclude(kindName, name, "it is not suspended again")
+		r.reportUnreverted(kindName, name, "it is not suspended again")
 	}
 }
 
@@ -69,8 +69,8 @@ func deleteFirst[Resource any](r *reverter, k *kind[Resource], list *[]Resource,
 	})
 }
 
-// index returns the resources of one kind in document, by name.
-func (k *kind[Resource]) index(document *Document) map[string]*Resource {
+// indexByName returns the resources of one kind in document, by name.
+func (k *kind[Resource]) indexByName(document *Document) map[string]*Resource {
 	return k.indexResources(document.Tenant, *getList[Resource](document))
 }
 
@@ -84,7 +84,7 @@ func keepForeignResources[Resource any](r *reverter, k *kind[Resource]) {
 	}
 	list := getList[Resource](&r.desired)
 	*list = slices.DeleteFunc(*list, isForeign)
-	desired := k.index(&r.desired)
+	desired := k.indexByName(&r.desired)
 	for _, resource := range *getList[Resource](&r.current) {
 		if isForeign(resource) && desired[k.normalize(r.tenant, &resource)] == nil {
 			*list = append(*list, resource)
@@ -93,7 +93,7 @@ func keepForeignResources[Resource any](r *reverter, k *kind[Resource]) {
 }
 
 func (r *reverter) selectNetworks() {
-	hasPorts, desired := map[string]bool{}, networkKind.index(&r.desired)
+	hasPorts, desired := map[string]bool{}, networkKind.indexByName(&r.desired)
 	for _, port := range r.current.Ports {
 		hasPorts[port.Network] = true
 	}
@@ -101,11 +101,11 @@ func (r *reverter) selectNetworks() {
 	for _, network := range r.current.Networks {
 		switch past := desired[network.Name]; {
 		case past == nil && hasPorts[network.Name]:
-			r.exclude(networkKind.name, network.Name, "it was created later, and has ports")
+			r.reportUnreverted(networkKind.name, network.Name, "it was created later, and has ports")
 			kept = append(kept, network)
 		case past == nil || past.CIDR == network.CIDR:
 		case hasPorts[network.Name]:
-			r.exclude(networkKind.name, network.Name, "its CIDR is %s instead of %s, and it has ports: nothing in it is reverted", network.CIDR, past.CIDR)
+			r.reportUnreverted(networkKind.name, network.Name, "its CIDR is %s instead of %s, and it has ports: nothing in it is reverted", network.CIDR, past.CIDR)
 			*past, r.foreignNetworks[network.Name] = network, true
 		default:
 			r.deleteNetworkFirst(network.Name)
@@ -160,7 +160,7 @@ func (r *reverter) selectPeerings() {
 			requests[formatPeeringName(peering.B, peering.A)] = peering
 		}
 	}
-	desired := peeringKind.index(&r.desired)
+	desired := peeringKind.indexByName(&r.desired)
 	deleteFirst(r, peeringKind, &r.remaining.Peerings, func(peering *client.Peering) bool {
 		isRequest := isIncomingRequest(r.tenant, *peering)
 		past := desired[normalizePeering(r.tenant, peering)]
@@ -176,11 +176,11 @@ func (r *reverter) selectPeerings() {
 		case current != nil && current.State == past.State:
 			return false
 		case r.rejections[resourceKey{peeringKind.name, name}] != "":
-			r.exclude(peeringKind.name, name, "%s", r.rejections[resourceKey{peeringKind.name, name}])
+			r.reportUnreverted(peeringKind.name, name, "%s", r.rejections[resourceKey{peeringKind.name, name}])
 		case past.State == "" && !isOwnedBy(r.tenant, past.B) && (!isRequested || request.AID != past.AID && request.AID != past.BID):
-			r.exclude(peeringKind.name, name, "it needs the consent of %s: revert again once that network has requested or accepted it", past.B)
+			r.reportUnreverted(peeringKind.name, name, "it needs the consent of %s: revert again once that network has requested or accepted it", past.B)
 		case past.State != "" && isRequested:
-			r.exclude(peeringKind.name, name, "it was only a request, which would now accept that of %s", past.B)
+			r.reportUnreverted(peeringKind.name, name, "it was only a request, which would now accept that of %s", past.B)
 		default:
 			return false
 		}
@@ -191,7 +191,7 @@ func (r *reverter) selectPeerings() {
 // selectRules keeps a rule whose remote network is no peer only if it still has that network, because nothing can set one.
 func (r *reverter) selectRules() {
 	keepForeignResources(r, ruleKind)
-	peerings, networks := peeringKind.index(&r.desired), networkKind.index(&r.desired)
+	peerings, networks := peeringKind.indexByName(&r.desired), networkKind.indexByName(&r.desired)
 	remaining := map[string]client.Rule{}
 	for _, rule := range r.remaining.Rules {
 		remaining[rule.Name] = rule
@@ -203,7 +203,7 @@ func (r *reverter) selectRules() {
 		if rule.RemoteNetwork != "" && (tenant != r.tenant || networks[network] == nil) && (peering == nil || peering.State != "") {
 			if current := remaining[rule.Name]; current.RemoteNetwork != rule.Rule.RemoteNetwork || current.Network != rule.Network ||
 				rule.RemoteGroup != "" && current.RemoteGroup == "" {
-				r.exclude(ruleKind.name, rule.Name, "it is not restored, because its remote network %s is deleted or not a peer",
+				r.reportUnreverted(ruleKind.name, rule.Name, "it is not restored, because its remote network %s is deleted or not a peer",
 					strings.TrimPrefix(rule.RemoteNetwork, unreachablePrefix))
 				continue
 			}
@@ -218,7 +218,7 @@ func (r *reverter) selectRules() {
 // selectRouting drops the references to the ports that are not restored.
 func (r *reverter) selectRouting() {
 	keepForeignResources(r, routeKind)
-	ports, virtualIPs, routes := portKind.index(&r.desired), virtualIPKind.index(&r.desired), routeKind.index(&r.desired)
+	ports, virtualIPs, routes := portKind.indexByName(&r.desired), virtualIPKind.indexByName(&r.desired), routeKind.indexByName(&r.desired)
 	lacksPort := func(name, network string) bool {
 		return name != "" && (ports[name] == nil || ports[name].Network != network)
 	}
@@ -226,7 +226,7 @@ func (r *reverter) selectRouting() {
 		virtualIP := &r.desired.VirtualIPs[index]
 		virtualIP.Ports = slices.DeleteFunc(slices.Clone(virtualIP.Ports), func(name string) bool {
 			if lacksPort(name, virtualIP.Network) {
-				r.exclude(virtualIPKind.name, virtualIP.Name, "it lacks the candidate %q, which is not restored", name)
+				r.reportUnreverted(virtualIPKind.name, virtualIP.Name, "it lacks the candidate %q, which is not restored", name)
 			}
 			return lacksPort(name, virtualIP.Network)
 		})
@@ -235,7 +235,7 @@ func (r *reverter) selectRouting() {
 		route := &r.desired.Routes[index]
 		if hop := route.NextHop; lacksPort(hop.Port, route.Network) ||
 			hop.VirtualIP != "" && (virtualIPs[hop.VirtualIP] == nil || virtualIPs[hop.VirtualIP].Network != route.Network) {
-			r.exclude(routeKind.name, route.Name, "it is a blackhole, because its next hop %q is not restored", cmp.Or(hop.Port, hop.VirtualIP))
+			r.reportUnreverted(routeKind.name, route.Name, "it is a blackhole, because its next hop %q is not restored", cmp.Or(hop.Port, hop.VirtualIP))
 			route.NextHop = client.NextHop{Blackhole: true}
 		}
 	}
@@ -249,8 +249,8 @@ func (r *reverter) selectRouting() {
 
 func (r *reverter) selectPublicIPs() {
 	keepForeignResources(r, publicIPKind)
-	ports, virtualIPs, current := portKind.index(&r.desired), virtualIPKind.index(&r.desired), publicIPKind.index(&r.current)
-	currentPorts := portKind.index(&r.current)
+	ports, virtualIPs, current := portKind.indexByName(&r.desired), virtualIPKind.indexByName(&r.desired), publicIPKind.indexByName(&r.current)
+	currentPorts := portKind.indexByName(&r.current)
 	isLocked := func(publicIP *client.PublicIP) bool {
 		name := getTarget(publicIP).Port
 		return name != "" && r.isLocked(currentPorts[name])
@@ -262,25 +262,25 @@ func (r *reverter) selectPublicIPs() {
 		case existing != nil && isLocked(existing):
 			continue
 		case rejection != "":
-			r.exclude(publicIPKind.name, past.Name, "%s", rejection)
+			r.reportUnreverted(publicIPKind.name, past.Name, "%s", rejection)
 			continue
 		case existing != nil && existing.Address != past.Address:
-			r.exclude(publicIPKind.name, past.Name, "its address stays %s instead of %s", existing.Address, past.Address)
+			r.reportUnreverted(publicIPKind.name, past.Name, "its address stays %s instead of %s", existing.Address, past.Address)
 		}
 		if existing != nil {
 			past.Pool, past.Address = existing.Pool, existing.Address
 		}
 		if isLocked(&past) || target.Port != "" && ports[target.Port] == nil || target.VirtualIP != "" && virtualIPs[target.VirtualIP] == nil {
-			r.exclude(publicIPKind.name, past.Name, "it is detached, because its target %q is suspended or not restored", cmp.Or(target.Port, target.VirtualIP))
+			r.reportUnreverted(publicIPKind.name, past.Name, "it is detached, because its target %q is suspended or not restored", cmp.Or(target.Port, target.VirtualIP))
 			past.Target = nil
 		}
 		publicIPs = append(publicIPs, past)
 	}
-	desired := publicIPKind.index(&r.desired)
+	desired := publicIPKind.indexByName(&r.desired)
 	for _, existing := range r.current.PublicIPs {
 		if past := desired[existing.Name]; isLocked(&existing) {
 			if publicIPs = append(publicIPs, existing); past == nil || len(compareFields(&existing, past)) > 0 {
-				r.exclude(publicIPKind.name, existing.Name, "it stays with the suspended port %q", existing.Target.Port)
+				r.reportUnreverted(publicIPKind.name, existing.Name, "it stays with the suspended port %q", existing.Target.Port)
 			}
 		}
 	}

@@ -99,7 +99,7 @@ func exportResources(policy client.Policy) Document {
 
 // listDifferences returns the resources that only one document has, or whose fields differ.
 func listDifferences[Resource any](k *kind[Resource], a, b Document) (differences []resourceKey) {
-	first, second := k.index(&a), k.index(&b)
+	first, second := k.indexByName(&a), k.indexByName(&b)
 	for name, resource := range first {
 		if second[name] == nil || len(compareFields(resource, second[name])) > 0 {
 			differences = append(differences, resourceKey{k.name, name})
@@ -146,7 +146,7 @@ func (f *revertFixture) requireRevert(past client.Policy) (removedCount, remaini
 	}
 	remaining := listAll(exportResources(after))
 	hasForeignNetwork := slices.ContainsFunc(remaining, func(key resourceKey) bool {
-		return key.kind == networkKind.name && networkKind.index(&expected)[key.name] != nil
+		return key.kind == networkKind.name && networkKind.indexByName(&expected)[key.name] != nil
 	})
 	for _, key := range remaining {
 		isListed := slices.ContainsFunc(plan.Exclusions, func(e Exclusion) bool { return resourceKey{e.Kind, e.Name} == key })

@@ -77,8 +77,8 @@ func waitUntil(ctx context.Context, isDone func() bool) bool {
 	return true
 }
 
-// commit first stores the state that holds until the result is known.
-func (s *session) commit(ctx context.Context, state bindingState, operationType string, port *client.Port) (version uint64, err error) {
+// commitOperation first stores the state that holds until the result is known.
+func (s *session) commitOperation(ctx context.Context, state bindingState, operationType string, port *client.Port) (version uint64, err error) {
 	operation := client.Operation{Type: operationType, Tenant: s.Port.Tenant, Name: port.Name, ExpectedID: &port.ID, ExpectedVersion: &port.Version}
 	if operationType == client.OperationPortMove || operationType == client.OperationMigrationBegin {
 		operation.Host = s.hostName
@@ -97,8 +97,8 @@ func (s *session) commit(ctx context.Context, state bindingState, operationType 
 	return version, err
 }
 
-// acquire gives the host a binding, and waits until the switches that must know it do.
-func (s *session) acquire(ctx context.Context, port *client.Port, isIncoming bool) error {
+// acquireBinding gives the host a binding, and waits until the switches that must know it do.
+func (s *session) acquireBinding(ctx context.Context, port *client.Port, isIncoming bool) error {
 	switch {
 	case port == nil:
 		return fmt.Errorf("%w: it is deleted or not granted to host %q: see `fabricctl port grant`", errUnavailable, s.hostName)
@@ -109,7 +109,7 @@ func (s *session) acquire(ctx context.Context, port *client.Port, isIncoming boo
 	case port.Host == s.hostName:
 		return s.confirmBinding(ctx, port)
 	case port.Host == "":
-		version, err := s.commit(ctx, stateUnconfirmed, client.OperationPortMove, port)
+		version, err := s.commitOperation(ctx, stateUnconfirmed, client.OperationPortMove, port)
 		if err != nil {
 			return err
 		}
@@ -119,7 +119,7 @@ func (s *session) acquire(ctx context.Context, port *client.Port, isIncoming boo
 	case !port.MigrationOffered:
 		return fmt.Errorf("%w: it is bound to host %q, and %w", errUnavailable, port.Host, errOfferAwaited)
 	default:
-		version, err := s.commit(ctx, stateMigrating, client.OperationMigrationBegin, port)
+		version, err := s.commitOperation(ctx, stateMigrating, client.OperationMigrationBegin, port)
 		if err != nil {
 			return err
 		}
@@ -132,7 +132,7 @@ func (s *session) confirmBinding(ctx context.Context, port *client.Port) error {
 	if s.State == stateBound && !port.MigrationOffered {
 		return nil
 	}
-	if _, err := s.commit(ctx, s.State, client.OperationMigrationWithdraw, port); err != nil && !isAccessDenied(err) { // A fenced host cannot write.
+	if _, err := s.commitOperation(ctx, s.State, client.OperationMigrationWithdraw, port); err != nil && !isAccessDenied(err) { // A fenced host cannot write.
 		return err
 	}
 	return s.setState(s.record, stateBound)
@@ -158,29 +158,29 @@ func (s *session) awaitSwitch(ctx context.Context, version uint64, hostName stri
 	return err
 }
 
-// reconcile makes the binding of a locked port agree with the state of its domain. Unless isForced, it contacts no controller about a
+// reconcileBinding makes the binding of a locked port agree with the state of its domain. Unless isForced, it contacts no controller about a
 // port that needs nothing by its record.
-func (h *Host) reconcile(ctx context.Context, r *record, isForced bool) error {
+func (h *Host) reconcileBinding(ctx context.Context, r *record, isForced bool) error {
 	if !h.isActive(r.Port.ID) {
 		isKept := !r.IsDetached && h.resumesAtBoot(r.DomainName)
 		// Outside the operation release, a status file means that the domain runs although its marker was lost.
 		if !isForced && !r.IsDetached && (isKept && r.State == stateBound || h.hasFile(statusDirectory, r.DomainName+".xml")) {
 			return nil
 		}
-		return h.runSession(ctx, r, func(s *session, port *client.Port) error { return s.release(ctx, port, isKept) })
+		return h.runSession(ctx, r, func(s *session, port *client.Port) error { return s.releaseBinding(ctx, port, isKept) })
 	}
 	isLeaving, err := h.isMigratingOut(r.DomainName)
 	if err != nil || r.State == stateBound && !isLeaving {
 		return err
 	}
-	return h.runSession(ctx, r, func(s *session, port *client.Port) error { return s.maintain(ctx, port, isLeaving) })
+	return h.runSession(ctx, r, func(s *session, port *client.Port) error { return s.maintainBinding(ctx, port, isLeaving) })
 }
 
-// maintain serves a running domain. It does not undo an operator's port_unbind.
-func (s *session) maintain(ctx context.Context, port *client.Port, isLeaving bool) (err error) {
+// maintainBinding serves a running domain. It does not undo an operator's port_unbind.
+func (s *session) maintainBinding(ctx context.Context, port *client.Port, isLeaving bool) (err error) {
 	switch {
 	case port != nil && port.Host == "" && s.State == stateUnconfirmed:
-		return s.acquire(ctx, port, false)
+		return s.acquireBinding(ctx, port, false)
 	case port != nil && port.MigrationHost != "":
 		return s.setState(s.record, stateMigrating)
 	case port == nil || port.Host != s.hostName:
@@ -188,13 +188,13 @@ func (s *session) maintain(ctx context.Context, port *client.Port, isLeaving boo
 	case !isLeaving:
 		return s.confirmBinding(ctx, port)
 	case !port.MigrationOffered:
-		_, err = s.commit(ctx, stateMigrating, client.OperationMigrationOffer, port)
+		_, err = s.commitOperation(ctx, stateMigrating, client.OperationMigrationOffer, port)
 	}
 	return err
 }
 
-// release serves a stopped domain. isKept keeps a binding that is the port's only one.
-func (s *session) release(ctx context.Context, port *client.Port, isKept bool) (err error) {
+// releaseBinding serves a stopped domain. isKept keeps a binding that is the port's only one.
+func (s *session) releaseBinding(ctx context.Context, port *client.Port, isKept bool) (err error) {
 	switch {
 	case port == nil || port.Host != s.hostName && port.MigrationHost != s.hostName:
 		if time.Now().Before(s.RetentionTime) {
@@ -202,9 +202,9 @@ func (s *session) release(ctx context.Context, port *client.Port, isKept bool) (
 		}
 		return s.deleteRecord()
 	case port.MigrationHost == s.hostName:
-		_, err = s.commit(ctx, stateMigrating, client.OperationMigrationAbort, port)
+		_, err = s.commitOperation(ctx, stateMigrating, client.OperationMigrationAbort, port)
 	case port.MigrationHost != "":
-		_, err = s.commit(ctx, stateMigrating, client.OperationMigrationComplete, port)
+		_, err = s.commitOperation(ctx, stateMigrating, client.OperationMigrationComplete, port)
 	case isKept:
 		return s.confirmBinding(ctx, port)
 	case !slices.Contains(port.GrantedHosts, s.hostName): // An orchestrator has bound it, or revoked the grant.
@@ -213,7 +213,7 @@ func (s *session) release(ctx context.Context, port *client.Port, isKept bool) (
 		}
 		return s.deleteRecord()
 	default:
-		_, err = s.commit(ctx, stateUnconfirmed, client.OperationPortUnbind, port)
+		_, err = s.commitOperation(ctx, stateUnconfirmed, client.OperationPortUnbind, port)
 	}
 	if err != nil {
 		return err

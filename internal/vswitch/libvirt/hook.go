@@ -105,7 +105,7 @@ func (h *Host) preparePort(ctx context.Context, domain domainxml.Domain, port do
 		requestCtx, cancel = context.WithTimeout(ctx, optionalTimeout)
 	}
 	defer cancel()
-	err = h.runSession(requestCtx, r, func(s *session, current *client.Port) error { return s.acquire(requestCtx, current, isIncoming) })
+	err = h.runSession(requestCtx, r, func(s *session, current *client.Port) error { return s.acquireBinding(requestCtx, current, isIncoming) })
 	if err != nil && (!isBoundLocally || errors.Is(err, errUnavailable)) {
 		return err
 	}
@@ -135,7 +135,7 @@ func (h *Host) releaseDomain(ctx context.Context, domainUUID string) error {
 		}
 		ctx, cancel := context.WithTimeout(ctx, optionalTimeout)
 		defer cancel()
-		return errors.Join(h.GuestData.Delete(r.Port.ID), h.reconcile(ctx, r, true))
+		return errors.Join(h.GuestData.Delete(r.Port.ID), h.reconcileBinding(ctx, r, true))
 	})
 }
 

@@ -88,7 +88,7 @@ func (h *Host) runPass(ctx context.Context, portID uint64, watch *portWatch) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, optionalTimeout)
 		defer cancel()
-		return h.reconcile(ctx, r, false)
+		return h.reconcileBinding(ctx, r, false)
 	})
 	if err == nil || ctx.Err() != nil {
 		watch.retryDelay, watch.retryTime = 0, time.Time{}

@@ -204,7 +204,7 @@ func (authority *Authority) CheckUsable(subject Subject) error {
 }
 
 func (k *keyring) checkUsable(signer *issuer, subject Subject) error {
-	bundle, err := k.issue(signer, subject)
+	bundle, err := k.issueBundle(signer, subject)
 	if err != nil {
 		return err
 	}
@@ -226,10 +226,10 @@ func (k *keyring) checkUsable(signer *issuer, subject Subject) error {
 // Issue generates a private key and a certificate for subject.
 func (authority *Authority) Issue(subject Subject) (Bundle, error) {
 	k := authority.keyring.Load()
-	return k.issue(k.issuer, subject)
+	return k.issueBundle(k.issuer, subject)
 }
 
-func (k *keyring) issue(signer *issuer, subject Subject) (Bundle, error) {
+func (k *keyring) issueBundle(signer *issuer, subject Subject) (Bundle, error) {
 	keyPEM, requestPEM, err := NewSigningRequest()
 	if err != nil {
 		return Bundle{}, err

@@ -126,7 +126,7 @@ func (credentials *Credentials) InstallAuthority(ctx context.Context, authority 
 	}
 	next := installation{keyring: k}
 	if k.phase == PhaseReissued {
-		bundle, err := k.issue(k.other, subject)
+		bundle, err := k.issueBundle(k.other, subject)
 		if err != nil {
 			return 0, err
 		}

@@ -114,6 +114,6 @@ func (c *conversion) convertToJSON(a *Attribute, value any) any {
 		}
 		return result
 	default:
-		return c.resolveReferences(a, a.normalize(value))
+		return c.resolveReferences(a, a.normalizeValue(value))
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"slices"
 )
 
-// normalize returns the spelling of the API.
-func (a *Attribute) normalize(value any) any {
+// normalizeValue returns the spelling of the API.
+func (a *Attribute) normalizeValue(value any) any {
 	if text, isText := value.(string); isText && a.Normalize != nil {
 		return a.Normalize(text)
 	}
@@ -23,7 +23,7 @@ func (a *Attribute) isEquivalent(value, other any) bool {
 		members, isObject := value.(map[string]any)
 		return value == nil || isObject && !slices.ContainsFunc(slices.Collect(maps.Values(members)), func(member any) bool { return member != nil })
 	}
-	return reflect.DeepEqual(a.normalize(value), a.normalize(other)) || a.Shape == Object && isEmpty(value) && isEmpty(other)
+	return reflect.DeepEqual(a.normalizeValue(value), a.normalizeValue(other)) || a.Shape == Object && isEmpty(value) && isEmpty(other)
 }
 
 // KeepSpelling returns current with those parts of previous that are equivalent.

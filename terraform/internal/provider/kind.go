@@ -41,7 +41,7 @@ type anyKind interface {
 	newResource() resource.Resource
 	newDataSource() datasource.DataSource
 	hasName() bool
-	describe() (typeName string, root *attribute.Attribute)
+	describeSchema() (typeName string, root *attribute.Attribute)
 }
 
 var kinds = []anyKind{networkKind, rulesKind, portKind, peeringKind, virtualIPKind, routeKind, publicIPKind}
@@ -53,13 +53,13 @@ func (k *kind[Model]) newResource() resource.Resource { return k.newHandler() }
 func (k *kind[Model]) newDataSource() datasource.DataSource { return dataSource[Model]{k.newHandler()} }
 
 func (k *kind[Model]) newHandler() *handler[Model] {
-	_, root := k.describe()
+	_, root := k.describeSchema()
 	return &handler[Model]{kind: k, root: root}
 }
 
 func (k *kind[Model]) getTypeName() string { return "fabric_" + k.name }
 
-func (k *kind[Model]) describe() (typeName string, root *attribute.Attribute) {
+func (k *kind[Model]) describeSchema() (typeName string, root *attribute.Attribute) {
 	root = attribute.Describe(reflect.TypeFor[Model](), k.rules)
 	for _, child := range root.Children {
 		child.IsImmutable = child.IsImmutable || child.Name == "name"

@@ -61,7 +61,7 @@ func (fabricProvider) Configure(ctx context.Context, request provider.ConfigureR
 	if response.Diagnostics.Append(request.Config.Get(ctx, &input)...); response.Diagnostics.HasError() {
 		return
 	}
-	configured, err := input.connect(ctx)
+	configured, err := input.connectToTenant(ctx)
 	if err != nil {
 		response.Diagnostics.AddError("Cannot use the fabric", err.Error())
 		return
@@ -69,8 +69,8 @@ func (fabricProvider) Configure(ctx context.Context, request provider.ConfigureR
 	response.ResourceData, response.DataSourceData = configured, configured
 }
 
-// connect requires that the tenant exists. Otherwise a misspelled name would look like the deletion of every resource.
-func (s settings) connect(ctx context.Context) (*tenant, error) {
+// connectToTenant requires that the tenant exists. Otherwise a misspelled name would look like the deletion of every resource.
+func (s settings) connectToTenant(ctx context.Context) (*tenant, error) {
 	for name, value := range map[string]*string{"token": s.Token, "ca_file": s.CAFile, "tenant": s.Tenant} {
 		if value != nil && *value == "" {
 			return nil, fmt.Errorf("%s is empty: set it or omit it", name)

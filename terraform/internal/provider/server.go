@@ -23,7 +23,7 @@ type server struct {
 func NewServer(version string) tfprotov6.ProviderServer {
 	s := server{providerserver.NewProtocol6(fabricProvider{version})(), map[string]*attribute.Attribute{}}
 	for _, kind := range kinds {
-		typeName, root := kind.describe()
+		typeName, root := kind.describeSchema()
 		s.rootsByTypeName[typeName] = root
 	}
 	return s

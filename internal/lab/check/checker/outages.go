@@ -53,7 +53,7 @@ func (o *outage) blocksControl() bool {
 	return o.Condition != history.ConditionDiskFull && o.Condition != history.ConditionDiskSlow && o.Condition != history.ConditionClockOffset
 }
 
-// deletePacketLosses leaves the outages that can excuse more than the undelivered packets of tenants.
+// deletePacketLosses leaves the outages that can exempt more than the undelivered packets of tenants.
 func deletePacketLosses(outages []outage) []outage {
 	return slices.DeleteFunc(outages, func(o outage) bool { return o.Condition == history.ConditionLosingPackets })
 }

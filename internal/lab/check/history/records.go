@@ -214,7 +214,7 @@ const (
 	ConditionDiskSlow    Condition = "disk_slow"
 	ConditionDiskFull    Condition = "disk_full"
 	ConditionClockOffset Condition = "clock_offset"
-	// ConditionLosingPackets excuses undelivered packets of tenants, and no delay of a change.
+	// ConditionLosingPackets exempts undelivered packets of tenants, and no delay of a change.
 	ConditionLosingPackets Condition = "losing_packets"
 )
 

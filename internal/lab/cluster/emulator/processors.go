@@ -13,7 +13,7 @@ const (
 	// After maxPermitWait a host computes without one. In a starved process, the hosts that need none would otherwise take all time.
 	maxPermitWait = 200 * time.Millisecond
 	// maxStartTurnCount hosts wait for the permit with which they start. More would delay the handshakes in progress by seconds, and
-	// fewer would hide from the replicas how many hosts want one.
+	// fewer would hide from the replicas how many hosts need one.
 	maxStartTurnCount = 128
 )
 

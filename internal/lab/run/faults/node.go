@@ -27,7 +27,7 @@ type state struct {
 
 	isPaused, isNotReading, isDiskFull bool
 	clockOffset, syncDelay             time.Duration
-	// descriptorLimit ends with the process. It is not recorded, because it excuses nothing.
+	// descriptorLimit ends with the process. It is not recorded, because it exempts nothing.
 	descriptorLimit int
 
 	// partition lasts until a heal event. timedPartitionCount counts those that end by themselves.

@@ -169,7 +169,7 @@ func (r *run) recordFinalState(ctx context.Context) error {
 		r.printProgress("packets that are still queued count as undelivered: %v", err)
 	}
 	if r.changes != nil {
-		// Other shards may have stopped their switches. A missing count excuses no loss.
+		// Other shards may have stopped their switches. A missing count exempts no loss.
 		local := slices.DeleteFunc(cluster.ListRealSwitches(r.injector.ListPresentSwitches()), func(s *cluster.Switch) bool { return !s.IsLocal })
 		if err := r.changes.RecordOverloadDrops(ctx, local); err != nil {
 			r.printProgress("cannot read the drop counters of all switches: %v", err)

@@ -103,7 +103,7 @@ func (c *Cache) Lookup(table *flowtable.Table, key *Key) (result *Result, isHit 
 	isHit = isHit && table.IsCurrent(dependencies)
 	if !isHit {
 		previousAccountIndex := cached.result.AccountIndex
-		cached.result, *dependencies = decide(table, key, c.meter)
+		cached.result, *dependencies = decideFlow(table, key, c.meter)
 		cached.result.Hash = hash
 		c.meter.Release(previousAccountIndex)
 	}

@@ -54,7 +54,7 @@ type Result struct {
 	outputs     [maxOutputCount]Output
 }
 
-func decide(table *flowtable.Table, key *Key, meter *accounting.Meter) (Result, flowtable.Dependencies) {
+func decideFlow(table *flowtable.Table, key *Key, meter *accounting.Meter) (Result, flowtable.Dependencies) {
 	flow := newFlow(&key.Tuple)
 	flow.SourcePortID, flow.SourceMAC, flow.DestinationPortID = key.SourcePortID, key.SourceMAC, key.DestinationPortID
 	if key.IsTunnel {

@@ -38,7 +38,7 @@ func (l *Log) Run(ctx context.Context, getTable func() *flowtable.Table) {
 		case <-time.After(flushInterval):
 		}
 		var err error
-		isEmpty, err = l.flush(getTable(), isLast)
+		isEmpty, err = l.writeDueRecords(getTable(), isLast)
 		if lostCount := l.GetStatistics().LostPacketCount; lostCount > warnedCount && time.Since(warningTime) >= minWarningInterval {
 			l.logger.Warn("the flow log has lost records", "packet_count", lostCount-warnedCount, "write_error", err)
 			warnedCount, warningTime = lostCount, time.Now()
@@ -46,8 +46,8 @@ func (l *Log) Run(ctx context.Context, getTable func() *flowtable.Table) {
 	}
 }
 
-// flush writes the records that are due, or with isLast all of them.
-func (l *Log) flush(table *flowtable.Table, isLast bool) (isEmpty bool, lastErr error) {
+// writeDueRecords writes the records that are due, or with isLast all of them.
+func (l *Log) writeDueRecords(table *flowtable.Table, isLast bool) (isEmpty bool, lastErr error) {
 	dueTime := time.Now()
 	if isLast {
 		dueTime = dueTime.Add(aggregationInterval)
