@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 var (
@@ -103,4 +105,12 @@ func FuzzUserDataRoundTrip(f *testing.F) {
 		require.Equal(t, string(userData), string(domain.UserData))
 		_, _ = parseGuest(string(userData)) // It must not panic.
 	})
+}
+
+// libvirt shows a domain's metadata to every local user.
+func TestKnownBugUserDataIsInTheDomainsXML(t *testing.T) {
+	const userData = "password: secret"
+	text, err := Guest{Ports: []Port{firstPort}, UserData: []byte(userData)}.FormatElements()
+	require.NoError(t, err)
+	testutil.ExpectKnownBug(t, "local-user-reads-user-data", !strings.Contains(text, userData))
 }
