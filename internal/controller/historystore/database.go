@@ -98,7 +98,7 @@ func (d *database) newBatch() *batch { return &batch{Batch: d.NewBatch()} }
 // commitBatch also stores d.bounds.
 func (d *database) commitBatch(b *batch) error {
 	b.setMessage(newKey(prefixBounds), d.bounds)
-	return cmp.Or(b.Commit(pebble.Sync), b.Close())
+	return cmp.Or(d.guard.CommitBatch(b.Batch), b.Close())
 }
 
 // appendPage stores the versions after the last one. hash is that of page.LastVersion.

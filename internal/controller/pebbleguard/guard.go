@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,6 +44,8 @@ type Guard struct {
 	// abandoned is closed when Pebble has met an error after which it cannot be used or closed.
 	abandoned chan struct{}
 	abandon   func()
+	// commitCount counts the calls of CommitBatch in progress.
+	commitCount atomic.Int32
 }
 
 // New returns a Guard without a database.
@@ -54,10 +57,11 @@ func New() *Guard {
 
 // OpenDatabase completes options and opens directory. It must be called within Run.
 func (g *Guard) OpenDatabase(fileSystem vfs.FS, directory string, options *pebble.Options) (*pebble.DB, error) {
+	fileSystem = interceptingFileSystem{fileSystem, g}
 	options.FS, options.Logger = errorfs.Wrap(unlockedFileSystem{fileSystem}, errorfs.InjectorFunc(g.blockIfAbandoned)), fatalLogger{g}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
 	options.EventListener = &pebble.EventListener{
-		BackgroundError: g.ReportFailure,
+		BackgroundError: g.handleBackgroundError,
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { g.ReportFailure(fmt.Errorf("%w: %v", ErrInconsistent, info)) },
 	}
 	database, err := pebble.Open(directory, options)
@@ -72,7 +76,7 @@ func (g *Guard) Run(ctx context.Context, useDatabase func(context.Context) error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	result := make(chan error, 1)
-	go func() { // Pebble may block this goroutine for good, and panics if it cannot create a log file.
+	go func() { // Pebble may block this goroutine for good, or panic.
 		defer func() {
 			if cause := recover(); cause != nil {
 				g.ReportFailure(fmt.Errorf("pebble: %v", cause))
@@ -143,8 +147,12 @@ func (fatalLogger) Infof(string, ...any)  {}
 func (fatalLogger) Errorf(string, ...any) {}
 
 func (l fatalLogger) Fatalf(format string, arguments ...any) {
-	l.guard.ReportFailure(fmt.Errorf(format, arguments...))
-	l.guard.abandon()
+	l.guard.abandonAndBlock(fmt.Errorf(format, arguments...))
+}
+
+func (g *Guard) abandonAndBlock(cause error) {
+	g.ReportFailure(cause)
+	g.abandon()
 	select {}
 }
 

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"norvale.example/fabric/internal/controller/pebbleguard"
 )
 
 // completeFileName is an empty file in the directory of a complete store, so it is lost together with the records. It is no
@@ -20,7 +22,7 @@ func (s *Store) IsComplete() bool { return s.isComplete.Load() }
 
 // MarkComplete syncs nothing: after a power loss, the voter only repeats its comparison.
 func (s *Store) MarkComplete(ctx context.Context) error {
-	return s.submitTask(ctx, task{run: func(*pebble.DB) error {
+	return s.submitTask(ctx, task{run: func(*pebbleguard.Guard, *pebble.DB) error {
 		files := s.config.FileSystem
 		if err := files.MkdirAll(s.config.Directory, 0o755); err != nil {
 			return err

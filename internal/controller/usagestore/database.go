@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"norvale.example/fabric/internal/controller/pebbleguard"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -83,7 +84,7 @@ func mergeDuplicates(records []*protocol.UsageRecord) (merged []*protocol.UsageR
 }
 
 // applyWrites syncs the records and floors of request.
-func applyWrites(database *pebble.DB, request *Request, now time.Time) error {
+func applyWrites(guard *pebbleguard.Guard, database *pebble.DB, request *Request, now time.Time) error {
 	batch, records, others := database.NewBatch(), newCursor(database), newCursor(database)
 	defer batch.Close()
 	for remaining := mergeDuplicates(request.Records); len(remaining) > 0; {
@@ -107,7 +108,7 @@ func applyWrites(database *pebble.DB, request *Request, now time.Time) error {
 	if err := errors.Join(records.close(), others.close()); err != nil || batch.Empty() {
 		return err
 	}
-	return batch.Commit(pebble.Sync)
+	return guard.CommitBatch(batch)
 }
 
 func setNumbers(batch *pebble.Batch, key []byte, numbers ...uint64) {

@@ -45,7 +45,7 @@ type Config struct {
 // A task runs on the store's goroutine. Without a write, its database is nil until one exists.
 type task struct {
 	hasWrite bool
-	run      func(*pebble.DB) error
+	run      func(*pebbleguard.Guard, *pebble.DB) error
 	result   chan error
 }
 
@@ -95,7 +95,7 @@ func (s *Store) serveTasks(ctx context.Context, guard *pebbleguard.Guard) (err e
 				database, err = s.openDatabase(guard)
 			}
 			if err == nil {
-				err = current.run(database)
+				err = current.run(guard, database)
 			}
 			if current.result <- err; errors.Is(err, errDiskFull) {
 				err = nil
@@ -119,9 +119,9 @@ func (s *Store) openDatabase(guard *pebbleguard.Guard) (*pebble.DB, error) {
 func runTask[Result any](ctx context.Context, s *Store, writes *Request, read func(*cursor) Result) (zero Result, _ error) {
 	var result Result
 	current := task{hasWrite: len(writes.GetRecords())+len(writes.GetFloors()) > 0}
-	current.run = func(database *pebble.DB) error {
+	current.run = func(guard *pebbleguard.Guard, database *pebble.DB) error {
 		if current.hasWrite {
-			if err := s.applyWrites(database, writes); err != nil {
+			if err := s.applyWrites(guard, database, writes); err != nil {
 				return err
 			}
 		}
@@ -154,12 +154,12 @@ func (s *Store) submitTask(ctx context.Context, current task) error {
 	}
 }
 
-func (s *Store) applyWrites(database *pebble.DB, request *Request) error {
+func (s *Store) applyWrites(guard *pebbleguard.Guard, database *pebble.DB, request *Request) error {
 	usage, err := s.config.FileSystem.GetDiskUsage(filepath.Clean(s.config.Directory))
 	if err == nil && usage.AvailBytes < pebbleguard.MinFreeSize {
 		return errDiskFull
 	}
-	return applyWrites(database, request, wallclock.Now())
+	return applyWrites(guard, database, request, wallclock.Now())
 }
 
 // Serve executes request, which it does not modify.

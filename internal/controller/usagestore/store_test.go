@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"norvale.example/fabric/internal/controller/pebbleguard"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -63,7 +64,7 @@ func TestTotalsDependOnlyOnTheLargestValueOfEachRecord(t *testing.T) {
 		for index := range digests {
 			database := openInMemory(t)
 			for _, batch := range rapid.Permutation(batches).Draw(t, "order") {
-				require.NoError(t, applyWrites(database, &Request{Records: batch}, time.Now()))
+				require.NoError(t, applyWrites(pebbleguard.New(), database, &Request{Records: batch}, time.Now()))
 			}
 			reader := newCursor(database)
 			for key, total := range expected {
@@ -82,7 +83,7 @@ func TestSamplesHaveTheIncreaseOfEachInterval(t *testing.T) {
 	defer database.Close()
 	for index, minutes := range []time.Duration{0, 61, 61, 100, 119} {
 		request := &Request{Records: []*protocol.UsageRecord{Bytes{1 << index}.ToRecord(1, 2, uint64(index))}}
-		require.NoError(t, applyWrites(database, request, startTime.Add(minutes*time.Minute)))
+		require.NoError(t, applyWrites(pebbleguard.New(), database, request, startTime.Add(minutes*time.Minute)))
 	}
 	reader := newCursor(database)
 	defer reader.close()
