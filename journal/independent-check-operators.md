@@ -31,6 +31,9 @@ omits a deleted port only if it was suspended at the target version.
 | Usage | After the fixes, 12 kills of a voter, 6 of them with its store erased, and 12 port moves: 99 reads never decreased or exceeded the delivered bytes, and the last was equal to them. A port and a tenant that were created again started at 0. |
 | Terraform | The web shop, with more and fewer ports, replaced networks, other targets, removed attributes, other spellings, an invalid CIDR and a suspended port. Each plan after a successful apply was empty. |
 
+`TestResponsesDependOnlyOnTheTenant` now also draws searches, earlier policies, usage, port status, rule hits, labels, grants and suspensions. It passed with 100 seeds.
+It sends no packet, so its counts are 0.
+
 ## Not tried
 
 Outside traffic, routes and virtual IPs of a suspended port were only read in the code. So were the libvirt hook, and commit proofs across a rotation.

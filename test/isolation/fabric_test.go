@@ -28,6 +28,7 @@ const (
 		{"type":"tenant_create","tenant":"acme","networks":[{"name":"a","cidr":"10.0.0.0/24"},{"name":"b","cidr":"10.0.1.0/24"}]},
 		{"type":"port_create","tenant":"acme","port":{"name":"a","network":"a","host":"$host_0"}},
 		{"type":"port_create","tenant":"acme","port":{"name":"b","network":"a","host":"$host_1"}},
+		{"type":"rule_put","tenant":"acme","rule":{"name":"a","network":"b","direction":"ingress","priority":1,"action":"allow"}},
 		{"type":"virtual_ip_put","tenant":"acme","virtual_ip":{"name":"a","network":"a","ip":"10.0.0.9","ports":["a","b"]}},
 		{"type":"route_put","tenant":"acme","route":{"name":"a","network":"a","destination_cidr":"10.8.0.0/15","next_hop":{"port":"b"}}},
 		{"type":"public_ip_create","tenant":"acme","public_ip":{"name":"a","address":"203.0.113.1","target":{"port":"a"}}},
@@ -74,6 +75,8 @@ func startFabric(t *testing.T, isShared bool) *fabric {
 	f.requireCommitted(t, `{"type":"address_pool_create","name":"public","cidr":"203.0.113.0/24"}`,
 		`{"type":"address_pool_create","name":"other","cidr":"198.51.100.0/24"}`,
 		`{"type":"host_update","name":"$host_1","gateway":true}`, `{"type":"host_update","name":"$host_2","gateway":true}`)
+	_, err = f.Client.ListUsage(t.Context()) // The client repeats this until the new replica serves lists of usage.
+	require.NoError(t, err)
 	return f
 }
 
@@ -215,7 +218,7 @@ func (f *fabric) recordCommits(t *testing.T, body string) {
 }
 
 var (
-	timePattern = regexp.MustCompile(`"time":"[^"]+"`)
+	timePattern = regexp.MustCompile(`"(start_)?time":"[^"]+"`)
 	// Each pattern has a prefix and a value. An allocated MAC address encodes the port's id.
 	identifierPatterns = []*regexp.Regexp{
 		regexp.MustCompile(`(version(?:":| is | )|"next":")(\d+)`),

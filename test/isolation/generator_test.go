@@ -57,6 +57,9 @@ var values = map[string][]string{
 	"stale":   {"true"},
 	"force":   {"true"},
 
+	"query":    {"a", "b", "e", "hidden", stranger, "host-0", "other", "owner", "02:00:00:00:00:01", "10.0.0.2", "10.9.0.2", "198.51.100.0", "203.0.113.1"},
+	"interval": {"minute", "day", "week"},
+
 	"peer":         {subject + "/b", stranger + "/a", stranger + "/b", partner + "/a", partner + "/hidden"},
 	"cidr":         {"10.0.0.0/24", "10.0.1.0/24", "10.0.2.0/24"},
 	"ip":           {"10.0.0.2", "10.0.0.3", "10.0.0.9", "10.0.1.2", "10.9.0.2", "10.9.0.3", "10.8.0.2", "198.51.100.0"},
@@ -67,6 +70,8 @@ var values = map[string][]string{
 	"remote":       {"", `,"remote_group":"g"`, `,"remote_network":$foreign_id`, `,"remote_cidr":"10.0.0.0/8"`},
 	"peering":      {"peering_request", "peering_request", "peering_create", "peering_accept", "peering_delete"},
 	"deletion":     {"rule_delete", "port_delete", "network_delete", "route_delete", "virtual_ip_delete", "public_ip_detach", "public_ip_delete"},
+	"restricted":   {"port_suspend", "port_resume", "migration_offer", "migration_withdraw"},
+	"suspension":   {"suspend", "resume", "resume"},
 	"prefix":       {"0.0.0.0/0", "10.8.0.0/15", "10.0.0.0/24"},
 	"hop":          {"port", "virtual_ip"},
 	"placement":    {"$host_0", "$host_1", "$host_2"},
@@ -93,17 +98,30 @@ var (
 		`{"type":"public_ip_attach","tenant":"{tenant}","name":"{name}","target":{"port":"{name}"}{precondition}}`,
 		`{"type":"public_ip_attach","tenant":"{tenant}","name":"{name}","target":{"network":"{network}"}}`,
 		`{"type":"token_delete","name":"{name}"}`,
+		`{"type":"port_update","tenant":"{tenant}","name":"{name}","labels":{"owner":"{name}"},"dns_name":"{name}"}`,
+		`{"type":"port_grant","tenant":"{tenant}","name":"{name}","hosts":["{host}"]}`,
+		`{"type":"{restricted}","tenant":"{tenant}","name":"{name}"}`,
+		`{"type":"tenant_{suspension}","tenant":"{tenant}"}`,
+		`{"type":"host_drain","name":"{host}"}`,
 	}
 	visibleOperations = []string{
 		`{"type":"port_move","tenant":"acme","name":"{name}","host":"{placement}"}`,
 		`{"type":"port_create","tenant":"acme","port":{"name":"{name}","network":"a","host":"{placement}"}}`,
 		`{"type":"port_update","tenant":"acme","name":"{name}","limits":{"packets_per_second":1000}}`,
+		`{"type":"port_grant","tenant":"acme","name":"{name}","hosts":["{placement}"]}`,
+		`{"type":"migration_offer","tenant":"acme","name":"{name}"}`,
+		`{"type":"port_{suspension}","tenant":"acme","name":"{name}"}`,
+		`{"type":"tenant_{suspension}","tenant":"acme"}`,
 	}
 	hiddenOperations = []string{
 		`{"type":"port_move","tenant":"stranger","name":"a","host":"{placement}"}`,
 		`{"type":"port_move","tenant":"partner","name":"hidden","host":"{placement}"}`,
 		`{"type":"port_regroup","tenant":"partner","name":"hidden","groups":["g"]}`,
 		`{"type":"port_update","tenant":"stranger","name":"a","mac":"{mac}"}`,
+		`{"type":"port_update","tenant":"partner","name":"hidden","labels":{"owner":"a"},"dns_name":"a"}`,
+		`{"type":"port_update","tenant":"stranger","name":"a","labels":{"owner":"a"},"dns_name":"a"}`,
+		`{"type":"port_grant","tenant":"stranger","name":"a","hosts":["{placement}"]}`,
+		`{"type":"tenant_{suspension}","tenant":"stranger"}`,
 		`{"type":"tenant_delete","tenant":"stranger"},` + strangerCreation,
 	}
 )
@@ -127,7 +145,10 @@ func newGenerator(seed uint64, routes []route) *generator {
 	for _, r := range routes {
 		weight := 1
 		if r.allowsRole(client.RoleTenant) {
-			weight = max(4, map[string]int{"commit_transaction": 70, "commit_batch": 15, "trace_packet": 20, "list_history": 20}[r.ID])
+			weight = max(4, map[string]int{
+				"commit_transaction": 70, "commit_batch": 15, "trace_packet": 20, "list_history": 20,
+				"search": 20, "get_policy": 15, "get_version": 15, "get_port_status": 10,
+			}[r.ID])
 		}
 		g.routes = append(g.routes, slices.Repeat([]route{r}, weight)...)
 	}
@@ -177,7 +198,7 @@ func (g *generator) generateRequest() request {
 	r := request{route: selectElement(g, g.routes)}
 	query := url.Values{}
 	for _, parameter := range r.route.Parameters {
-		if parameter.In == "query" && g.random.IntN(4) == 0 {
+		if parameter.In == "query" && (g.random.IntN(4) == 0 || parameter.Name == "query") {
 			query.Set(parameter.Name, g.selectValue(parameter.Name))
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	// stranger exists only in the shared cluster, with the same resource names and addresses as subject.
 	stranger = "stranger"
 
-	requestsPerSeed = 150
+	requestsPerSeed = 250
 )
 
 var seedCount = flag.Uint64("seeds", 12, "number of request sequences")
