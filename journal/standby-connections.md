@@ -109,4 +109,22 @@ A handshake cost 0.95 ms on the replica and 0.92 ms on the switch, and a resync 
 | Each returning switch needed two handshakes, and the returns outlasted the gap to the next fault. | It keeps its former stream as the standby. Returns run twice as fast while deliveries are timely. |
 | For 2 s, a switch that had moved still got stall reports for its former replica. One moved again, after 100 ms without an answer. | A host with a stream on a replica that reports is not listed. |
 
+The changes were not measured one by one. The first four runs below had 100 real hosts on 16 CPUs, and at most 0.1% steal. Each ran once, and none passed.
+
+| Hosts; descriptors; gap between faults | Build | Slowest change after each fault, s | Resyncs of other replicas' switches |
+| --- | --- | --- | --- |
+| 15,000; 20,000; 8 s | Without these changes | Up to 7.0 | Not read |
+| 15,000; 10,000; 16 s | An emulator that starved its own handshakes, and then used up its descriptors | Up to 120 | 3,541 |
+| 13,500; 10,000; 14 s | All changes. The emulator still delayed each read of a resync. | 1.2, 1.2, 1.4, 0.7, 3.5, 0.8, 5.1, 2.0, 1.3 | 5,456 |
+| 13,500; 10,000; 14 s | 94ef3459 | 1.2, 1.0, 1.2, 0.7, **3.0**, 0.8, 1.6, 1.9, 1.0 | 2,709 |
+| 30,000; 20,000; 20 s | 4a527100, on 32 cores with **12.2% steal** | 3.0, 2.8, 3.8, 9.7, 10.2, 1.6, 7.5, 12.4, 2.7 | 9,189 |
+
+**At 30,000 hosts the bound is still missed, by more than in the first run.** The steal was six times as high, and the emulator had changed, so the two runs cannot show whether these changes help at that size.
+No run had relays. What stands in the way:
+
+- **Returns to a restarted replica stall for 5 s.** Its first 128 redirects mostly do not complete, and hold the quota until their timeout. The cause was not found. The returns then overlap the next fault,
+  which counts them as resyncs of other replicas' switches.
+- **That fault finds the switches uneven,** so one survivor reaches its descriptor limit and refuses. This preceded the miss at 13,500 hosts.
+- **The last switches move at about 1,000 a second for each survivor with room.** That equals 256 handshake slots at their timeout of 250 ms, which suggests that the emulated hosts answer that slowly.
+
 Rejected: heartbeats every 150 ms for switches without a standby, which is steady traffic for a third of all hosts. And a stall report by UDP, which needs a path from the replicas to the hosts.

@@ -87,3 +87,15 @@ The 4 ms had kept a region's narrow window open, which its minimum now does. The
 | --- | --- |
 | Fewer packets | A delivery takes three: the delta, the switch's answer, and a bare TCP acknowledgment of that. A relay on a VM sent 28,000 packets for 13,000 deltas. Linux delays an acknowledgment by about 40 ms, and a host's next delta follows after 200. Only an answer outside TCP would remove it. |
 | Cursors without pointers | They take 4.5% of a replica's time, and an estimated 3% of a collection. |
+
+## At full size
+
+One run each on 32 cores, p50 / p99. The second also has the other changes up to its commit, among them less allocation and emulators with fewer processors, so the gain is not that of this entry alone.
+
+| Commit | Duration; steal | Small spans | Widest | Replicas' cores |
+| --- | --- | --- | --- | --- |
+| eafd8439 | 5 minutes; 0.0% | 13 / 335 | 375 / 771 | 14.3 |
+| b54ce064 | 130 s; 0.5% | 15 / 70 | 355 / 542 | 13.4 |
+| [Roofline](region-roofline.md) | 20 s | 7.2 / 34 | 56 / 117 | |
+
+Small spans are at twice the roofline's p99, and still miss their target of 20 ms. They still depend on wide changes through the CPUs that all hosts share. The machine applies 130,000 to 186,000 deltas a second, and the targets of the wide spans need about 270,000.
