@@ -81,11 +81,12 @@ One run each, so the gains are those of groups of changes, and the builds also d
 | --- | --- | --- | --- | --- |
 | Before | 15,000 | 4.9 | 3.8 | 7.6 |
 | Larger batches, resyncs after the backlog, a faster load; the first two mistakes | 15,000 | 2.5 | 1.6 | 10.8 |
+| All changes; 113 violations instead of 20,037 | 15,000 | 2.7 | 2.5 | 7.0 |
 | Before, 3.8% steal | 30,000 | 6.7 | 7.8 | 12.8 |
 | 89088d96, with the third mistake, 15.8% steal | 30,000 | 6.0 | 10.9 | 14.8 |
 | The same with three relays, 0.1% steal | 30,000 | 4.0 | 3.1 | 14.9 |
 
-**The cold start still fails.** In the last row the six replicas took 23 cores for 8 s, and left the emulators 5, so the handshakes ended 6 s after the first commit.
+A catch-up counts from the restart, and its bound from the first commit. **The cold start passes at 13,500 hosts, and still fails above.** In the last row the six replicas took 23 cores for 8 s, and left the emulators 5, so the handshakes ended 6 s after the first commit.
 At 89088d96 the zone's return, with 18% steal, kept up with the commits (at most 1.5 s), but its slowest catch-up took 16.8 s.
 
 ## What stands in the way
