@@ -55,6 +55,8 @@ During a migration a gateway sends each packet to both hosts. If the port's curr
 `TestUsageEqualsACaptureAcrossRestartsMigrationsAndAnOutage` compares about 100 MB in three directions with a packet socket in the guest, across two kills of the switch, a restart from the checkpoint, a migration,
 an outage of the controller and the port's deletion. In three of four logged runs, all three totals were equal to the byte. In the fourth, one lacked 3,178 bytes, or 0.009%.
 That is about one echoed datagram, so a kill probably came between its delivery and the end of its batch.
+On a saturated machine one run lacked 36,738 bytes, which is 0.104%, and failed. The test killed the switch as soon as the guest had its reply, when the worker that delivered it can still wait for a processor.
+Counting before the delivery would bill a killed switch's undelivered frames instead, so the product stays, and the test now kills the switch once its threads sleep. That cause is inferred, not traced.
 
 ## Rule hits
 
