@@ -105,3 +105,68 @@ The questions: what does the region cost when every host is a process with its o
 machines, with and without relays? Do the recovery bounds hold when the network itself partitions a zone, loses packets between zones, or all voters lose power?
 
 At scale 0.25, a machine carried 625 switches. A switch of scale 1 has up to 43 MiB, so 60 machines of 32 GiB get 500 each. Nine relays were saturated by their packet rate, so there are 18.
+
+The first run [collapsed](relay-overload.md), and so did a partition with emulated hosts. The runs below are of commit 2861af12, after those fixes. They are one run each, on 82 VMs of 8 cores,
+with stores on tmpfs and an idle round trip of 1.1 to 4.3 ms. **The worst VM of each run had 46 to 61% steal,** and the clock error was up to 107 ms.
+
+### Where the time goes
+
+`region+40s+real=30000+relays=18`, seed 96, 4,974 changes/s. It **passed**, with no election, and the slowest change took 1,558 ms.
+
+| Span, hosts | Sent | Version returned | Half of the switches | 90% | **The last** | Roofline, 256 in flight | The same, 64 | Roofline without relays |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| up to 10 | 2.6 / 31 | 20 / 105 | 27 / 86 | 42 / 187 | **43 / 196** | 54 / 144 | 51 / 190 | 123 / 5,571 |
+| 11 to 30 | 2.6 / 31 | 20 / 107 | 27 / 81 | 43 / 134 | **57 / 256** | 69 / 178 | 57 / 202 | 132 / 7,573 |
+| 31 to 100 | 2.6 / 34 | 20 / 106 | 28 / 85 | 53 / 137 | **101 / 673** | 87 / 303 | 64 / 207 | 139 / 8,160 |
+| 301 to 1,000 | 2.6 / 33 | 20 / 111 | 64 / 129 | 157 / 269 | **349 / 1,184** | 134 / 476 | 101 / 263 | 1,055 / 10,149 |
+| 1,001 to 4,000 | 2.6 / 42 | 20 / 121 | 100 / 166 | 198 / 290 | **444 / 1,208** | 232 / 752 | 217 / 641 | 10,029 / 15,035 |
+| more | 2.6 / 30 | 21 / 93 | 121 / 169 | 261 / 317 | **548 / 1,338** | 790 / 2,828 | 731 / 3,742 | 12,383 / 15,040 |
+
+**Every roofline was saturated, so none is a limit.** With relays it sent 476,000 and 369,000 deltas a second for 658,000 deliveries, and committed in 9.3 and 30 ms, with event loops that were 6% busy at most.
+The product sent 180,000 to 260,000. These machines cannot carry the region's packets within the targets even without the product's work.
+
+| Machines | User, cores | Kernel | Steal | Idle | Packets/s sent | Disk busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| Leader | 1.9 | 1.9 | 1.4 | 2.7 | 28,000 | 26% |
+| Followers | 1.3 | 1.6 to 1.7 | 0.5 | 4.4 | 17,000 to 18,000 | 17 to 19% |
+| Relays | 0.9 to 1.5 | 1.4 to 1.7 | 0.1 to 3.3 | 2.5 to 5.3 | 17,000 to 27,000 | up to 6% |
+| 500 switches | 0.6 to 1.1 | 1.3 to 1.9 | 0.1 to 4.9 | 1.1 to 5.6 | 3,800 to 5,900 | up to 8% |
+
+- **Up to the 90%, the machines mostly wait,** for the tunnel and for their host's processors. A relay sends about two packets for each delta.
+- **The tail is a slow machine.** Above 30 hosts, every one of the slowest 1% spent most of its time between 90% and the last switch. Three of the 60 machines served the last switch of 77% of all
+  the slowest changes. They had 3.1 to 4.4 of their 8 cores stolen, for 500 switches. The target assumes a CPU for each switch, and no placement can help a slow host.
+- **No relay dominates the tail any more.** Placement by speed was the second design. The run had 5,134 resyncs, most of them presumably its moves. It was not measured by itself.
+- A switch has 16 MiB of its own, and uses 0.3% of a core. 60% of its profile is the handling of deltas.
+
+Without relays, the 30,000 switches had not all received their first tables after about 100 s, and the run was ended there. With relays that took 23 to 36 s.
+
+### Real faults
+
+The network and the machines caused these, and [`--external-fault`](../docs/development/many-machines.md#faults-of-whole-machines) told the checker. No run had a failed change or a violation of safety.
+
+| Fault | Slowest change | Slowest catch-up | Verdict |
+| --- | --- | --- | --- |
+| A zone with the leader, 6 relays and 10,000 hosts is cut off for 21 s | 1,570 ms at the cut, 1,984 at the return | 4.7 s | The recovery bounds hold. It **fails** for one read of `/metrics` of 1,008 ms. |
+| 1% loss and 5 ms of jitter between the zones, for about 26 s | 1,663 ms | 0.7 s | The recovery bounds hold. It **fails** for two reads of `/v1/hosts` of 2.0 and 2.3 s, while the lab read the final tables through that voter. |
+| All voters lose power | 17.6 s, with the outage | 5.3 s | Writes resume 9.0 s after the restart. It **fails** the 2 s bound for 13 s more: 60,000 changes had queued, and only about 8,300 a second committed while 5,000 more arrived. |
+
+The same on 40 VMs, with 900 real and 29,100 emulated hosts at commit e440938b: the zone's return took up to 2,287 ms, so that 25 changes missed the bound. After the power loss writes resumed in 5.1 s,
+up to 23,600 changes committed in a second, and 425 missed the bound. Changes sent in the second of the first commit took up to 2.9 s. Why the backlog drained more slowly on the larger cluster is not known: a power loss takes the voters' measurements with it.
+
+[An independent check](independent-check-relay-overload.md) has since changed the switch's pacing, and made the checker stricter for packet loss. These runs were not repeated.
+
+### What breaks first
+
+At 10,000 changes/s (`+rate=10000`, 25 s) small spans took 113 / 573 and the widest 637 / 1,040. No change took over 1.2 s, and there was no election. The first bound to break is the status read:
+`/v1/hosts` on the leader took 1.0 s under load, and 1.5 s while the lab read the final tables. The leader then sent 41 MiB/s, mostly the log to 18 relays, and the client's VM had 52% steal.
+More hosts and a larger network were not tried.
+
+### What stands in the way
+
+1. **Packets.** A bare fan-out saturates on these VMs. The targets need a network that carries about 700,000 small packets a second in each direction, or switches that pass wide changes on to each other.
+2. **Slow hosts.** A change ends at its slowest switch, and the p99 of a wide change is that of the worst of 60 machines.
+3. **The leader's link.** It sends the log and every change of a stream to each relay. Followers could take two thirds of that.
+
+## The recovery profiles with a machine for each replica
+
+The question: one machine misses the bounds of the cold start and of the replica faults, while its replicas and emulators share 32 cores. Do the bounds hold with 18 relays on machines of their own?
