@@ -3,7 +3,7 @@
 // Invariants:
 //   - Add never waits for the output.
 //   - Each added packet is in exactly one record, or counted as lost.
-//   - The flows of one port cannot use up the share of another.
+//   - The flows of one port cannot use up the share of another. Those of many ports can (flow-log-is-shared-by-tenants).
 package flowlog
 
 import (
