@@ -30,7 +30,7 @@ const (
 	OperationRulePut    = "rule_put"    // tenant, rule, remote_network_name?
 	OperationRuleDelete = "rule_delete" // tenant, name
 
-	OperationPeeringCreate  = "peering_create"  // tenant, a, b; across tenants it needs an administrator
+	OperationPeeringCreate  = "peering_create"  // tenant, a, b; across tenants it needs an administrator or an orchestrator
 	OperationPeeringRequest = "peering_request" // tenant, a, b
 	OperationPeeringAccept  = "peering_accept"  // tenant, a, b; b is the requesting network
 	OperationPeeringDelete  = "peering_delete"  // tenant, a, b; also withdraws or declines a request
@@ -85,7 +85,7 @@ type Operation struct {
 	Disabled      *bool    `json:"disabled,omitzero"`
 	DNSName       *string  `json:"dns_name,omitzero" doc:"An empty string removes the name."`
 
-	Limits *PortLimits `json:"limits,omitzero" doc:"Replaces all limits of the port. An empty object removes them. Administrators only."`
+	Limits *PortLimits `json:"limits,omitzero" doc:"Replaces all limits of the port. An empty object removes them. Administrators and orchestrators only."`
 
 	Labels map[string]string `json:"labels,omitzero" doc:"Replaces all labels of the port. An empty object removes them."`
 

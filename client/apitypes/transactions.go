@@ -17,7 +17,7 @@ type TransactionResult struct {
 	Enforcement       *Enforcement `json:"enforcement,omitzero" doc:"Present if the request had the wait parameter."`
 	DryRun            bool         `json:"dry_run,omitzero"`
 	Replayed          bool         `json:"replayed,omitzero" doc:"With a fingerprint: the version is that of an earlier request."`
-	AffectedHosts     []string     `json:"affected_hosts,omitzero" doc:"Dry run by an administrator: the switches that it would affect."`
+	AffectedHosts     []string     `json:"affected_hosts,omitzero" doc:"Dry run by a token that may read hosts: the switches that it would affect."`
 	AffectedHostCount int          `json:"affected_host_count,omitzero" doc:"Dry run: the number of switches that it would affect."`
 }
 

@@ -73,7 +73,7 @@ func bindLimitFlags[Limits any](limits *Limits) operationStep {
 func (a *application) newPortLimitsCommand() *cobra.Command {
 	operation := &client.Operation{Type: client.OperationPortUpdate, Limits: &client.PortLimits{}}
 	update := &partialUpdate{}
-	command := a.newUpdateCommand("set-limits NAME", "Change the given traffic limits of a port (administrators only)",
+	command := a.newUpdateCommand("set-limits NAME", "Change the given traffic limits of a port (administrators and orchestrators only)",
 		operation, update, setTenant, setName, bindLimitFlags(operation.Limits))
 	command.Example = "  fabricctl port set-limits web-1 -t acme --bits-per-second 100000000 --concurrent-connections 10000"
 	update.flagNames = addLimitFlags[client.PortLimits](command, "new `limit`; 0 removes it")

@@ -72,7 +72,7 @@ func (a *application) newPeeringCommand() *cobra.Command {
 			setPeeringSides)
 	}
 	return peeringKind.newCommand(a,
-		newSubcommand("create", "Peer two networks of one tenant, or any two as an administrator", client.OperationPeeringCreate),
+		newSubcommand("create", "Peer two networks of one tenant, or any two as an administrator or orchestrator", client.OperationPeeringCreate),
 		newSubcommand("request", "Ask another tenant for a peering", client.OperationPeeringRequest),
 		newSubcommand("accept", "Accept the request of the second network", client.OperationPeeringAccept),
 		newSubcommand("delete", "End a peering, or withdraw or decline a request", client.OperationPeeringDelete),

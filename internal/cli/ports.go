@@ -103,13 +103,13 @@ func (a *application) newPortCreateCommand() *cobra.Command {
 	command.Example = "  fabricctl port create web-1 -t acme --network web --host host-0001 --groups frontend --wait"
 	flags := command.Flags()
 	flags.StringVar(&port.Network, "network", "", "`name` of the network")
-	flags.StringVar(&port.Host, "host", "", "`name` of the host (administrators only); without it the port is unbound")
+	flags.StringVar(&port.Host, "host", "", "`name` of the host (administrators and orchestrators only); without it the port is unbound")
 	flags.StringSliceVar(&port.Groups, "groups", nil, "comma-separated group `names`")
 	flags.BoolVar(&port.Disabled, "disabled", false, "create the port disabled")
 	flags.StringVar(&port.DNSName, "dns-name", "", "`label` by which the network's guests resolve the port")
 	flags.StringArray("label", nil, "label as `KEY=VALUE`; repeatable")
 	addAddressFlags(command, &port.MAC, &port.IP, &port.AdditionalIPs)
-	addLimitFlags[client.PortLimits](command, "traffic `limit` (administrators only)")
+	addLimitFlags[client.PortLimits](command, "traffic `limit` (administrators and orchestrators only)")
 	markFlagsRequired(command, "network")
 	return command
 }

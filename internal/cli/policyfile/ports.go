@@ -82,7 +82,7 @@ func (p *tenantPlanner) selectLimits(c *change[client.Port]) *client.PortLimits 
 	case c.resource.Limits == nil || listed == getLimits(c.current):
 		return c.current.Limits
 	case !p.options.IsAdministrator && !p.options.setsLimits:
-		p.addWarning(c.source.newError("limits", "the field is ignored, because only an administrator can change it"))
+		p.addWarning(c.source.newError("limits", "the field is ignored, because only an administrator or an orchestrator can change it"))
 		return c.current.Limits
 	case listed == client.PortLimits{}:
 		return nil
