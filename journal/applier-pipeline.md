@@ -85,5 +85,5 @@ The changes were those of [the collector's entry](garbage-collection.md#changes)
 
 Those shares do not add up to the gain. The rest is presumably smaller structs and fewer collections, or the difference between two VMs.
 
-The margin is thin. At that rate a change has 33 µs of the lock, of which the estimate of incoming batches takes a sixth. The profile is flat, and looks like about 150 cache misses in series.
+A second run, at 8533acb6, **missed** the target with 27,900 at 92 µs. Whether later features or the VM caused that is unknown. At 30,000/s a change has 33 µs of the lock, of which the estimate of incoming batches takes a sixth. The profile is flat, and looks like about 150 cache misses in series.
 Prefetching a batch's tenants and pages would repeat the lookups of every operation, and help only at saturation. It was not built.
