@@ -30,9 +30,11 @@ func TestCloudGuestOnLibvirt(t *testing.T) {
 	const readHostname = "jq -r .hostname /var/lib/fabric-switch/guests/*.json"
 	require.Contains(t, s.runScript("host-2", `virsh metadata web urn:fabric:guest:1 --config --key fabric --set \
 		'<guest><port tenant="shop" name="web" id="`+id+`"/><hostname>typed</hostname></guest>'
-		virsh start web; virsh managedsave web; `+readHostname), "typed")
+		virsh start web; `+readHostname), "typed")
+	s.runScript("host-2", `virsh managedsave web; test -z "$(ls /var/lib/fabric-switch/guests)"`)
 	s.expectBinding("host-2")
-	require.Contains(t, s.runScript("host-2", `virsh start web; virsh destroy web; scp workstation:portal-token .
+	require.Contains(t, s.runScript("host-2", "virsh start web; "+readHostname), "typed")
+	require.Contains(t, s.runScript("host-2", `virsh destroy web; scp workstation:portal-token .
 		virsh dumpxml --inactive --security-info web | fabricctl port xml web --token-file portal-token --tenant shop --domain - --hostname merged |
 			virsh define /dev/stdin
 		virsh start web; `+readHostname+`; virsh destroy web`), "merged")
