@@ -58,6 +58,23 @@ That is about one echoed datagram, so a kill probably came between its delivery 
 On a saturated machine one run lacked 36,738 bytes, which is 0.104%, and failed. The test killed the switch as soon as the guest had its reply, when the worker that delivered it can still wait for a processor.
 Counting before the delivery would bill a killed switch's undelivered frames instead, so the product stays, and the test now kills the switch once its threads sleep. That cause is inferred, not traced.
 
+**An independent check found that cause real, but probably not the one of that failure.** It made the workers spin before they commit a batch's counts.
+
+| Stall | Test | Runs | Missing bytes |
+| --- | --- | --- | --- |
+| 5 ms in each batch | Kills at once | 4 | 4,808 to 6,356 received in each |
+| 5 ms in each batch | Kills once the threads sleep | 4 | None |
+| 40 ms in a quarter of the batches | Kills at once | 4 | One failed with 2.6 MB received and 6,014 sent |
+| The same | Kills once the threads sleep | 4 | Two failed with 0.4 and 1.0 MB received, and 3,600 sent. The cause is not traced. The scan of the threads is not atomic. |
+| The same | Idle for 1 s before each stop and the deletion | 14 | Only received ones, in five runs. Two failed, with 43,614 and 54,972. |
+| The same | Idle for 1 s before each kill and the migration's completion | 14 | 5,004 received in one |
+
+The fifth row has no kill within a batch, and looks like the original failure. Its cause is [migration-misses-received-bytes](bugs/migration-misses-received-bytes.md),
+so the test can still fail on a saturated machine.
+
+The test keeps its bound and its traffic. With a switch that stores its counts at most every 100 ms, it failed in three of three runs. It no longer kills a switch within a batch,
+so it does not bound that loss. The manual had promised "the last millisecond", which a stalled worker exceeds.
+
 ## Rule hits
 
 Two million rules times their hosts are too many records to store, so a read asks the span. Its result is reused for 1 ms per host, which bounds the queries for one network

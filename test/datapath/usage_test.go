@@ -146,6 +146,29 @@ func TestUsageEqualsACaptureAcrossRestartsMigrationsAndAnOutage(t *testing.T) {
 	})
 }
 
+func TestKnownBugOnlyTheSourceOfAMigrationCountsReceivedBytes(t *testing.T) {
+	const transferSize = 1 << 20
+	f := startOutsideFixture(t, 1)
+	g := f.downloader
+	stream := g.dialEcho("tcp4", testbed.ClientIP)
+	f.enforceOperations(client.Operation{Type: client.OperationMigrationBegin, Tenant: "red", Name: g.Name, Host: f.Hosts[0].Name})
+	g.detachFromHost()
+	g.attachToHost(f.Hosts[0])
+	require.NoError(t, f.Switches[1].Kill())
+	requireTransfer(t, stream, stream, 2*transferSize)
+	var actual client.UsageBytes
+	testutil.WaitUntil(t, "the usage has all sent bytes", func() bool {
+		ports, err := f.Fabric.Client.ListPortUsage(t.Context(), "red")
+		require.NoError(t, err)
+		if index := slices.IndexFunc(ports, func(port client.Usage) bool { return port.ID == g.ID }); index >= 0 {
+			actual = ports[index].UsageBytes
+		}
+		return actual.OutsideSentBytes >= 2*transferSize
+	})
+	// The report may precede the last echoed bytes.
+	testutil.ExpectKnownBug(t, "migration-misses-received-bytes", actual.OutsideReceivedBytes >= transferSize)
+}
+
 // waitForProblem calls provoke until the status of g has a problem with reason, and returns its detail.
 func (f *fixture) waitForProblem(g *guest, reason string, provoke func()) (detail string) {
 	f.t.Helper()
