@@ -170,3 +170,12 @@ More hosts and a larger network were not tried.
 ## The recovery profiles with a machine for each replica
 
 The question: one machine misses the bounds of the cold start and of the replica faults, while its replicas and emulators share 32 cores. Do the bounds hold with 18 relays on machines of their own?
+
+Commit 2f30f070, on 40 VMs with 900 real and 29,100 emulated hosts, one run each. **Both fail, but by much less than on one machine.** No change failed, and no check of safety.
+
+| Row | Worst steal | Result |
+| --- | --- | --- |
+| `region-cold-start+36s` | 32% | Writes resumed 2.7 s after the quorum, and the slowest catch-up took 6.1 s from the host's start. Changes that were sent in the next second took up to 2.7 s. A host completed up to 8 handshakes, and full socket buffers lost 1.1% of the allowed packets. With nine relays at d2f2215a, the catch-up had taken 30 s. |
+| `region-replica-faults+110s` | 43% | The slowest change after each of the nine faults took 604 to 1,088 ms, so **the time bounds hold.** It fails for 1,746 violations, of which the five that were read are resyncs of switches of other replicas. Moves away from a slow relay are the likely cause, and the check cannot tell them from a fault's. |
+
+After the cold start there were 56,272 resyncs for 30,000 hosts. Where the others came from was not examined.

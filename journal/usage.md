@@ -56,7 +56,7 @@ During a migration a gateway sends each packet to both hosts. If the port's curr
 an outage of the controller and the port's deletion. In three of four logged runs, all three totals were equal to the byte. In the fourth, one lacked 3,178 bytes, or 0.009%.
 That is about one echoed datagram, so a kill probably came between its delivery and the end of its batch.
 On a saturated machine one run lacked 36,738 bytes, which is 0.104%, and failed. The test killed the switch as soon as the guest had its reply, when the worker that delivered it can still wait for a processor.
-Counting before the delivery would bill a killed switch's undelivered frames instead, so the product stays, and the test now kills the switch once its threads sleep. That cause is inferred, not traced.
+Counting before the delivery would bill a killed switch's undelivered frames instead, so the product stays, and the test was changed to kill the switch once its threads slept. That cause was inferred, not traced.
 
 **An independent check found that cause real, but probably not the one of that failure.** It made the workers spin before they commit a batch's counts.
 
@@ -72,8 +72,8 @@ Counting before the delivery would bill a killed switch's undelivered frames ins
 The fifth row has no kill within a batch, and looks like the original failure. Its cause is [migration-misses-received-bytes](bugs/migration-misses-received-bytes.md),
 so the test can still fail on a saturated machine.
 
-The test keeps its bound and its traffic. With a switch that stores its counts at most every 100 ms, it failed in three of three runs. It no longer kills a switch within a batch,
-so it does not bound that loss. The manual had promised "the last millisecond", which a stalled worker exceeds.
+The changed test no longer bounded the loss of a kill within a batch, and did not remove the failure. So **the change was reverted,** and the test kills at once again.
+The manual had said "the last millisecond", which a stalled worker exceeds.
 
 ## Rule hits
 

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -68,19 +67,6 @@ func (c *capture) readTotal(internalIP string) client.UsageBytes {
 	}
 }
 
-// waitUntilThreadsSleep returns when no worker is within a batch. A kill loses the count of such a batch, which can exceed 0.1%
-// of this test's traffic.
-func waitUntilThreadsSleep(t *testing.T, pid int) {
-	testutil.WaitUntil(t, "all threads of the switch sleep", func() bool {
-		threads, err := procfs.AllThreads(pid)
-		require.NoError(t, err)
-		return !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
-			statistics, err := thread.Stat()
-			return err != nil || statistics.State != "S"
-		})
-	})
-}
-
 func TestUsageEqualsACaptureAcrossRestartsMigrationsAndAnOutage(t *testing.T) {
 	f := startOutsideFixture(t, 1)
 	f.allowService("red", client.ProtocolTCP, echoPort)
@@ -95,7 +81,6 @@ func TestUsageEqualsACaptureAcrossRestartsMigrationsAndAnOutage(t *testing.T) {
 		requireUDPEcho(t, exchange, 3000)
 	}
 	restartSwitch := func(hostIndex int) {
-		waitUntilThreadsSleep(t, f.Switches[hostIndex].PID)
 		require.NoError(t, f.Switches[hostIndex].Kill())
 		require.NoError(t, f.StartSwitch(hostIndex))
 		g.requirePing("10.0.0.1")
