@@ -77,6 +77,25 @@ The machine had 15.4 cores in user mode, 10.3 in the kernel and 6.3 idle, while 
 - **Collections still set the tail,** although the state has a quarter of the objects. 18% of the changes overlapped one, and took 191 / 538 ms against 14 / 250. What a replica marks with 10,000 streams was not profiled.
 - **Disk writes rose from about 100 to 444 MiB/s,** and the disk was 62% busy. That is 30 kB for each change and replica. The history's compactions and the end mark's copy of each record are new, and were not measured apart. Neither was [the cause](log-end-mark.md#444-mibs-of-writes-that-the-disk-never-saw).
 
+## With event loops and larger windows
+
+Commit ad57b2c8, seed 121, 5 minutes, 0.0% steal, 4,996 changes/s, no relays, and with the collector of usage. It **passed**, and the slowest change took 704 ms. The limits are the earlier ones.
+
+| Span, hosts | Sent | Version returned | Half of the switches | 90% | **The last** | Limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| up to 10 | 1.4 / 13 | 9.2 / 62 | 9.6 / 57 | 15 / 97 | **15 / 99** | 7.2 / 34 |
+| 11 to 30 | 1.4 / 14 | 9.2 / 63 | 9.6 / 54 | 17 / 102 | **21 / 127** | 10 / 39 |
+| 31 to 100 | 1.5 / 14 | 9.3 / 67 | 9.8 / 53 | 20 / 128 | **31 / 179** | 12 / 40 |
+| 301 to 1,000 | 1.4 / 13 | 9.3 / 64 | 90 / 180 | 119 / 258 | **149 / 362** | 15 / 47 |
+| 1,001 to 4,000 | 1.4 / 14 | 9.3 / 64 | 112 / 198 | 178 / 311 | **222 / 432** | 23 / 58 |
+| more | 1.5 / 13 | 9.2 / 61 | 120 / 193 | 262 / 377 | **345 / 531** | 56 / 117 |
+
+The machine had 15.5 cores in user mode, 10.2 in the kernel and 6.3 idle, while 28 threads waited for one. The replicas used 9.1 and 5.2, and the emulators 4.5 and 3.9.
+
+- **The p99 of small spans fell from 335 to 99 ms, and is 2.9 times the limit.** The medians and the CPU time did not move. 72% of their slowest 1% spent most of their time in distribution, and 18% in the commit.
+- **Collections no longer set the tail.** 35% of the changes overlapped one, and took 29 / 248 ms against 17 / 225.
+- **What stands in the way is still CPU time.** The roofline alone needs 21 of the 32 cores.
+
 ## Smaller sizes
 
 | Span, hosts | Scale 0.25: 7,500 hosts, 0.4% steal | Its limit | Scale 0.5: 15,000 hosts, 2.6% steal |
