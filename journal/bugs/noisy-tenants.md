@@ -3,7 +3,7 @@
 Twenty tenants that start expensive requests at once delay another tenant's change by more than the profile's 250 ms.
 
 - **Status:** partly fixed
-- **Remains:** Ten full runs have not been made with the current admission. On 16 CPUs, tenants that start at once saturate the machine for about a second, and the slowest change takes 350 to 500 ms.
+- **Remains:** Only three of the ten full runs have been made with the current admission. On 16 CPUs, tenants that start at once saturate the machine for about a second, and the slowest change takes 350 to 500 ms.
 - **Found by:** the lab's profile `noisy-tenants` on 32 cores.
 - **Symptom:** the slowest change took 219 to 387 ms in four runs of 2 to 40 s. a8ef4fa took 324 and 476 ms in runs of 5 s, so this was
   no regression. Wherever the time was examined, the slowest change was in the first second, which also decides the p99 of a short run.
@@ -121,7 +121,8 @@ Twenty tenants that start expensive requests at once delay another tenant's chan
   | The same on 16 of the CPUs | 4 | 320 | **500** | **334** |
   | The same on all | 120 | 317 | **734** | **1,576** |
 
-  The large growths were [another bug](wide-peerings-escape-flooding.md), which is fixed. No quiet run has been made since.
+  The large growths were [another bug](wide-peerings-escape-flooding.md), which is fixed. Three full runs of ab08d322 with seeds 311 to 313 then passed, with 125, 83 and 122 ms.
+  Alternated with them, 0.3.0 took **276**, **459** and 106 ms, at 4.1, 2.6 and 0.1% steal against 2.2, 0.1 and 0.1%.
 - **Cost:** a large write with a tenant's token can wait 250 ms longer for each expensive write before it. A tenant's body of 4 MiB waits about 0.1 s, and longer behind
   other tenants' large bodies. A replica collects up to twice as often while its live heap grows. While other tenants write, a tenant's expensive change to a wide network
   reaches its switches at a quarter of the rate, or later still while other deltas wait: up to 750 ms later by design, which was not measured. Operators' changes are unaffected.
